@@ -1,0 +1,39 @@
+cmake_minimum_required(VERSION 3.25)
+project(pairstore VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+
+option(PAIRSTORE_BUILD_TESTS "Build the tests" ON)
+option(PAIRSTORE_TEST_HOOKS "Compile probes and mutations in; never for a release" OFF)
+set(PAIRSTORE_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
+                    -fno-semantic-interposition)
+if(PAIRSTORE_TEST_HOOKS)
+  add_compile_definitions(PAIRSTORE_TEST_HOOKS)
+endif()
+if(PAIRSTORE_SANITIZERS)
+  add_compile_options(-fsanitize=${PAIRSTORE_SANITIZERS} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${PAIRSTORE_SANITIZERS})
+endif()
+
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+pairstore_add_subdirectories(src)
+if(PAIRSTORE_BUILD_TESTS)
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  enable_testing()
+  pairstore_add_subdirectories(tests)
+endif()

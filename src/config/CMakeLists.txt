@@ -1,0 +1,1 @@
+pairstore_add_library(config pairstore_io tomlplusplus::tomlplusplus)

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "config/settings.h"
+#include "io/network.h"
+
+namespace pairstore {
+
+// Each pool has its own event loop in every process, and listens on a node's configured port plus
+// the pool's index in PairConfig::pools.
+inline Address get_pool_address(const Address& node_address, size_t pool_index) {
+  return {node_address.host, static_cast<uint16_t>(node_address.port + pool_index)};
+}
+
+struct ControllerConfig {
+  std::string name;
+  Address address;        // For hosts, operators and the partner's watchdog.
+  Address link_address;   // This controller's end of the pair link.
+  std::string directory;  // Holds the file "journal".
+};
+
+struct ShelfConfig {
+  std::string name;
+  Address address;
+  std::string directory;  // Holds the "*.disk" files.
+};
+
+struct PoolConfig {
+  std::string name;
+  size_t home_owner_index = 0;  // Index in PairConfig::controllers.
+  uint64_t capacity_bytes = 0;  // Usable capacity.
+  size_t data_disks_per_shelf = 2;
+  uint64_t data_disk_size_bytes = 0;  // Without the disk's label.
+};
+
+// The smallest journal region that a cluster file may configure.
+inline constexpr uint64_t kMinJournalRegionSize = 2 * kMiB;
+
+struct PairConfig {
+  std::string name;
+  std::array<ControllerConfig, kControllerCount> controllers;
+  std::array<ShelfConfig, kShelfCount> shelves;
+  std::vector<PoolConfig> pools;
+  uint64_t journal_size_bytes = 0;  // Of each controller's journal file.
+
+  // Each pool has one region in both journal files, and a log disk of this size in each shelf.
+  [[nodiscard]] uint64_t get_journal_region_size() const {
+    return align_down(journal_size_bytes / pools.size(), kBlockSize);
+  }
+};
+
+struct ClusterConfig {
+  std::string secret;  // Contents of the secret file.
+  Settings settings;
+  std::vector<PairConfig> pairs;
+};
+
+// Identifies one pool of a ClusterConfig, which must outlive it.
+struct PoolLocator {
+  const ClusterConfig* cluster = nullptr;
+  size_t pair_index = 0;
+  size_t pool_index = 0;
+
+  [[nodiscard]] const Settings& get_settings() const { return cluster->settings; }
+  [[nodiscard]] const PairConfig& get_pair() const { return cluster->pairs[pair_index]; }
+  [[nodiscard]] const PoolConfig& get_pool() const { return get_pair().pools[pool_index]; }
+};
+
+}  // namespace pairstore

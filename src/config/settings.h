@@ -1,0 +1,54 @@
+#pragma once
+
+#include "base/types.h"
+
+namespace pairstore {
+
+enum class StaleMirrorPolicy : uint8_t { kOffline, kRecover };
+
+// The tunable values of a cluster. The member takeover.on_stale_mirror has the key
+// "takeover.on_stale_mirror". Timeouts decide when to act; no answer to a host depends on them.
+struct Settings {
+  struct Detection {
+    // Period of link heartbeats, mailbox heartbeats and shelf keepalives.
+    Duration heartbeat_interval = std::chrono::milliseconds(100);
+    // Silence after which the partner or the pair link counts as failed.
+    Duration peer_timeout = std::chrono::seconds(1);
+    // Silence after which a shelf counts as failed.
+    Duration shelf_timeout = std::chrono::seconds(2);
+    // Silence after which a host and a controller count as cut off from each other.
+    Duration host_timeout = std::chrono::seconds(2);
+  } detection;
+
+  struct Watchdog {
+    // Time without event loop progress after which the partner is alerted.
+    Duration hang_timeout = std::chrono::milliseconds(350);
+    // Time without event loop progress after which the controller is killed and started again.
+    Duration reset_timeout = std::chrono::seconds(10);
+    Duration keepalive_interval = std::chrono::seconds(1);
+  } watchdog;
+
+  struct Takeover {
+    StaleMirrorPolicy on_stale_mirror = StaleMirrorPolicy::kOffline;
+  } takeover;
+
+  struct Giveback {
+    bool automatic = true;
+    // How long the home owner must be in sync. Doubles each time it fails again after a giveback.
+    Duration stable_period = std::chrono::seconds(30);
+  } giveback;
+
+  struct Checkpoint {
+    // Longest time that a journal record waits for a checkpoint to start.
+    Duration interval = std::chrono::seconds(1);
+  } checkpoint;
+
+  struct Session {
+    // Silence after which a client's entry is removed from the duplicate table.
+    Duration expiry = std::chrono::hours(1);
+    // Sessions per pool. At the limit, a new session replaces the longest-silent one.
+    uint64_t max_count = 8192;
+  } session;
+};
+
+}  // namespace pairstore

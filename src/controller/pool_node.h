@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+
+#include "config/cluster_config.h"
+#include "io/runtime.h"
+#include "protocol/admin.pb.h"
+
+namespace pairstore {
+
+// All that one controller does for one pool, as its owner or as the partner, on one event loop.
+// Destroying it without shut_down() writes nothing, and so is equivalent to a crash.
+class PoolNode {
+ public:
+  virtual ~PoolNode() = default;
+
+  [[nodiscard]] virtual proto::PoolStatus get_status() const = 0;
+
+  // Stops all activity, syncs the journal and marks it as valid across a reboot. Blocks. Only
+  // destruction may follow.
+  virtual Status shut_down() = 0;
+};
+
+struct PoolNodeOptions {
+  PoolLocator pool;
+  size_t controller_index = 0;
+  // Random, nonzero and new for each start of the controller. Its watchdog reports the same value.
+  uint64_t incarnation = 0;
+};
+
+// Maps the pool's journal region and starts listening. link_network carries the pair link, and
+// runtime all other connections.
+Result<std::unique_ptr<PoolNode>> start_pool_node(Runtime& runtime, Network& link_network,
+                                                  const PoolNodeOptions& options);
+
+}  // namespace pairstore

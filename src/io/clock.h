@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+
+#include "base/types.h"
+
+namespace pairstore {
+
+// A reusable one-shot timer. Destroying it cancels it, which is allowed inside its own callback.
+class Timer {
+ public:
+  virtual ~Timer() = default;
+
+  // Replaces any pending expiry. With a zero delay the callback runs after the events of the
+  // current loop iteration and before buffered output is flushed, which makes it the batching
+  // primitive. A zero-delay timer started by such a callback runs in the same iteration, so use a
+  // positive delay to let other events run.
+  virtual void start(Duration delay) = 0;
+  virtual void cancel() = 0;
+  [[nodiscard]] virtual bool is_pending() const = 0;
+};
+
+class Clock {
+ public:
+  virtual ~Clock() = default;
+
+  // Monotonic, with an arbitrary origin. Clocks of different processes are not comparable.
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
+  virtual std::unique_ptr<Timer> create_timer(Callback<> on_expiry) = 0;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/types.h"
+
+namespace pairstore {
+
+enum class Durability : uint8_t {
+  kVolatile,  // A power loss before the next sync may drop any of the write's sectors.
+  kDurable,   // The write survives a power loss once it has completed.
+};
+
+// A file that backs a disk. Offsets and lengths are multiples of kBlockSize. Concurrent operations
+// complete in any order, and a power loss tears writes at sector boundaries. Callbacks run from the
+// event loop, and never after the DiskFile is destroyed.
+class DiskFile {
+ public:
+  virtual ~DiskFile() = default;
+
+  [[nodiscard]] virtual uint64_t get_size() const = 0;
+  // The bytes are valid until on_complete returns.
+  virtual void read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete) = 0;
+  // data need not outlive the call.
+  virtual void write(uint64_t offset, ByteSpan data, Durability durability,
+                     Callback<Status> on_complete) = 0;
+  // Makes every completed write durable. After a failure those writes may be lost.
+  virtual void sync(Callback<Status> on_complete) = 0;
+};
+
+// A shared mapping of part of a file. Stores survive a process crash. After a power loss each page
+// holds any version that it had since the last sync().
+class MappedRegion {
+ public:
+  virtual ~MappedRegion() = default;
+
+  [[nodiscard]] virtual MutableByteSpan get_bytes() = 0;
+  // Blocks until the first length bytes are durable.
+  virtual Status sync(size_t length) = 0;
+};
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  // Opens path. A missing file is created, sparse, with size_if_created bytes and mode 0600.
+  virtual Result<std::unique_ptr<DiskFile>> open_disk_file(const std::string& path,
+                                                           uint64_t size_if_created) = 0;
+  // Maps length bytes at offset, creating the file and allocating the range where necessary.
+  virtual Result<std::unique_ptr<MappedRegion>> map_file(const std::string& path, uint64_t offset,
+                                                         size_t length) = 0;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,17 @@
+pairstore_add_library(protocol pairstore_config protobuf::libprotobuf-lite OpenSSL::Crypto)
+
+set(generated_directory ${PROJECT_BINARY_DIR}/generated)
+file(MAKE_DIRECTORY ${generated_directory})
+file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+foreach(schema IN LISTS schemas)
+  cmake_path(GET schema STEM stem)
+  set(outputs ${generated_directory}/protocol/${stem}.pb.cc
+              ${generated_directory}/protocol/${stem}.pb.h)
+  add_custom_command(
+    OUTPUT ${outputs}
+    COMMAND protobuf::protoc --cpp_out=lite:${generated_directory} -I${PROJECT_SOURCE_DIR}/src
+            ${schema}
+    DEPENDS ${schemas})
+  target_sources(pairstore_protocol PRIVATE ${outputs})
+endforeach()
+target_include_directories(pairstore_protocol SYSTEM PUBLIC ${generated_directory})

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <initializer_list>
+#include <memory>
+#include <string>
+
+#include "io/runtime.h"
+#include "protocol/frame.h"
+
+namespace pairstore {
+
+// Called from the event loop only, never from inside a Connection method. Each callback may destroy
+// the Connection or replace its callbacks.
+struct ConnectionCallbacks {
+  // body is valid until the call returns, even if the call destroys the Connection.
+  Callback<FrameType, ByteSpan /*body*/> on_frame;
+  // The connection or its handshake failed, or the peer closed it. No call follows.
+  Callback<const Error&> on_close;
+  // Optional. get_queued_bytes() has dropped to zero.
+  Callback<> on_drain;
+};
+
+// A stream of frames between two peers that have proved to each other that they know the cluster
+// secret. Destroying it closes it.
+class Connection {
+ public:
+  virtual ~Connection() = default;
+
+  // Must be called before control returns to the event loop.
+  virtual void set_callbacks(ConnectionCallbacks callbacks) = 0;
+  // The body is the concatenation of parts, which need not outlive the call.
+  virtual void send_frame_parts(FrameType type, std::span<const ByteSpan> parts) = 0;
+  // Stops delivering frames and reports error to on_close on both sides. For malformed input.
+  virtual void close_with_error(Error error) = 0;
+  [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
+  // Takes effect before the next frame.
+  virtual void set_reading_paused(bool is_paused) = 0;
+
+  void send_frame(FrameType type, std::initializer_list<ByteSpan> parts) {
+    send_frame_parts(type, parts);
+  }
+  template <typename Message>
+  void send_message(FrameType type, const Message& message) {
+    send_frame(type, {view_as_bytes(message.SerializeAsString())});
+  }
+};
+
+// Both sides of a handshake must agree on all of these, so a wrong address gets a clear error.
+struct Endpoint {
+  Address address;        // Not compared in the handshake.
+  std::string node_name;  // Of the listening node.
+  std::string pool_name;
+  std::string secret;
+};
+
+// Returns at once. Frames sent before the handshake completes are queued.
+std::unique_ptr<Connection> open_connection(Runtime& runtime, Network& network,
+                                            const Endpoint& endpoint, Service service);
+
+// Calls on_accept for each peer that completes the handshake.
+Result<std::unique_ptr<Listener>> listen_for_connections(
+    Runtime& runtime, Network& network, const Endpoint& endpoint,
+    Callback<Service, std::unique_ptr<Connection>> on_accept);
+
+}  // namespace pairstore

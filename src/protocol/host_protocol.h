@@ -1,0 +1,55 @@
+// The native protocol between a host and one pool on one controller.
+//
+// The controller sends a proto::OwnerAnnouncement after the handshake, whenever it starts or stops
+// serving the pool, and in answer to each kKeepalive. When it stops serving, it drops unanswered
+// requests: the host resends them, with the same IDs, to whichever controller announces a higher
+// epoch. Replies can arrive in any order.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/types.h"
+#include "pairstore/error.h"
+
+namespace pairstore {
+
+inline constexpr uint32_t kMaxTransferSize = 256 * kKiB;  // Of one kRead or kWrite.
+inline constexpr uint32_t kMaxZeroSize = 1 * kGiB;        // Of one kZero.
+inline constexpr uint32_t kMaxCommandSize = 16 * kKiB;    // Of any other request's payload.
+// Upper bound (exclusive) of sequence_number - first_unanswered.
+inline constexpr uint64_t kSequenceWindowSize = 16384;
+
+enum class HostOpcode : uint32_t {
+  kRead = 1,         // The reply's payload is the data.
+  kWrite = 2,        // The payload is the data. Durable when acknowledged, so there is no flush.
+  kZero = 3,         // Deallocates the range, which then reads as zeros.
+  kOpenSession = 4,  // proto::OpenSession, answered with proto::SessionGrant. client_id is 0.
+  kCommand = 5,      // proto::Command. Applied once per request ID, like kWrite and kZero.
+  kQuery = 6,        // proto::Query, answered with proto::QueryResult. Needs no session.
+  kKeepalive = 7,    // Postpones the expiry of client_id, if it is not 0. Has no HostReply.
+};
+
+// The body of a kHostRequest frame, followed by the payload.
+struct HostRequest {
+  ClientId client_id;
+  uint64_t sequence_number;
+  // The client has the reply to every kWrite, kZero and kCommand with a lower sequence number.
+  uint64_t first_unanswered;
+  uint64_t offset;  // In bytes, a multiple of kSectorSize.
+  uint32_t length;  // In bytes, a positive multiple of kSectorSize.
+  VolumeId volume_id;
+  HostOpcode opcode;
+  uint32_t reserved;
+};
+static_assert(FixedLayout<HostRequest> && sizeof(HostRequest) == 48);
+
+// The body of a kHostReply frame, followed by the payload, or by the message of an error.
+struct HostReply {
+  ClientId client_id;
+  uint64_t sequence_number;
+  Lsn committed_lsn;  // Every later owner of the pool has at least this LSN.
+  ErrorCode status;
+  std::array<uint8_t, 7> reserved;
+};
+static_assert(FixedLayout<HostReply> && sizeof(HostReply) == 32);
+
+}  // namespace pairstore

@@ -1,0 +1,62 @@
+// The protocol between a controller and the disks that one pool has in one shelf.
+//
+// kInspect, kReserve and kWriteMailbox execute one at a time, in order of arrival, and report only
+// durable state. Other requests complete in any order.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/types.h"
+#include "pairstore/error.h"
+
+namespace pairstore {
+
+inline constexpr uint16_t kMailboxDiskIndex = 0;
+inline constexpr uint16_t kLogDiskIndex = 1;
+inline constexpr uint16_t kFirstDataDiskIndex = 2;
+
+inline constexpr uint32_t kMaxDiskTransferSize = 1 * kMiB;
+inline constexpr uint32_t kMaxMailboxRecordSize = 60 * kKiB;
+
+enum class ShelfOpcode : uint16_t {
+  // These three need no reservation.
+  kKeepalive = 1,  // Answered at once, without disk I/O.
+  kInspect = 2,    // Answered with proto::ShelfState.
+  // proto::Reservation, answered with proto::ShelfState. Succeeds for a higher epoch, or for the
+  // reserved epoch and its holder_incarnation. Issues a new session token, and replies once the
+  // reservation is durable and all I/O admitted under earlier tokens has finished.
+  kReserve = 3,
+
+  // These fail with kReservationConflict unless epoch is the reserved one, and then with
+  // kSessionExpired unless session_token is the latest. A shelf restart invalidates the token. So a
+  // write that a controller has abandoned cannot land after it has reserved again.
+  kCheckReservation = 4,  // Increments ShelfState.heartbeat_count, without disk I/O.
+  kWriteMailbox = 5,      // Atomically and durably replaces the mailbox record with the payload.
+  kRead = 6,
+  kWrite = 7,
+  kWriteDurable = 8,
+  // Success means that every kWrite to the disk acknowledged under this token is durable.
+  kSync = 9,
+};
+
+// The body of a kShelfRequest frame, followed by the payload.
+struct ShelfRequest {
+  uint64_t request_id;
+  Epoch epoch;
+  uint64_t session_token;
+  uint64_t offset;  // In bytes after the disk's label, a multiple of kBlockSize.
+  uint32_t length;  // Of a kRead, a multiple of kBlockSize.
+  uint16_t disk_index;
+  ShelfOpcode opcode;
+};
+static_assert(FixedLayout<ShelfRequest> && sizeof(ShelfRequest) == 40);
+
+// The body of a kShelfReply frame, followed by the payload, or by the message of an error.
+struct ShelfReply {
+  uint64_t request_id;
+  Epoch reserved_epoch;
+  ErrorCode status;
+  std::array<uint8_t, 7> reserved;
+};
+static_assert(FixedLayout<ShelfReply> && sizeof(ShelfReply) == 24);
+
+}  // namespace pairstore

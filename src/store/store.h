@@ -1,0 +1,106 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/logger.h"
+#include "base/task.h"
+#include "config/cluster_config.h"
+#include "io/runtime.h"
+#include "store/disk_array.h"
+
+namespace pairstore {
+
+inline constexpr size_t kMaxStoreRootSize = 56 * kKiB;
+
+// A pool refuses writes once its used bytes exceed its capacity. Writes admitted before that is
+// known, and overwrites in an exactly full pool, can take the used bytes up to this limit.
+constexpr uint64_t get_allocation_limit(uint64_t capacity_bytes) {
+  return capacity_bytes + (capacity_bytes / 32) + kMiB;
+}
+
+struct BlockRange {
+  VolumeId volume_id;
+  uint64_t first_block;
+  uint64_t block_count;
+};
+
+// Replaces the contents of target_id with those of source_id. A source_id of 0 deletes them.
+struct VolumeOperation {
+  VolumeId target_id;
+  VolumeId source_id;
+};
+
+struct BlockWrite {
+  VolumeId volume_id;
+  uint64_t block_index;
+  // kBlockSize bytes. Null if a partial write met an unreadable block, which stays unreadable.
+  const std::byte* data;
+};
+
+// The changes since the previous checkpoint, applied in the order of the members.
+struct CheckpointBatch {
+  std::vector<VolumeOperation> volume_operations;
+  std::vector<BlockRange> zeroed_ranges;  // Sorted and disjoint.
+  std::vector<BlockWrite> writes;         // Sorted by volume and block, without duplicates.
+  ByteSpan metadata;                      // Opaque: the volume catalog and the duplicate table.
+};
+
+struct StoreUsage {
+  uint64_t used_bytes = 0;      // Counted against the pool's capacity.
+  uint64_t degraded_bytes = 0;  // Data that has less than its full redundancy.
+};
+
+// The on-disk state of a pool as of its last checkpoint. A volume is a sparse array of blocks that
+// exists implicitly and reads as zeros where unwritten.
+//
+// A Store lives for one ownership epoch and can be destroyed between any two events, after the
+// tasks that it returned. While too few disks are available, operations wait instead of failing.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  // root is a result of write_checkpoint(), or empty for a new pool. Part of every takeover's
+  // pause. The third shelf often becomes available a moment after the call.
+  virtual Task<Status> open(std::string root) = 0;
+
+  // Returns the metadata of the checkpoint that was opened. Called before any write_checkpoint().
+  virtual Task<Result<Bytes>> read_metadata() = 0;
+
+  // Fills destination, which stays valid until on_complete runs or is destroyed. on_complete may
+  // run inside the call. Each block comes from the checkpoint that was the last confirmed one at
+  // the time of the call, unless a later batch writes or zeroes it: then it may have that value.
+  virtual void read_blocks(BlockRange range, MutableByteSpan destination,
+                           Callback<Status> on_complete) = 0;
+
+  // Makes batch durable and returns the new root, which the caller commits to the mailbox. Until
+  // confirm_checkpoint(), the next owner may open either root, and after the previous root it
+  // writes the same batch again. batch stays valid until the task ends. One runs at a time.
+  virtual Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) = 0;
+
+  // The root last returned is committed: reads switch to it, and space that only the previous root
+  // refers to can be reused.
+  virtual void confirm_checkpoint() = 0;
+
+  // DiskArray::get_disk_state() has changed for at least one disk.
+  virtual void handle_disk_state_change() = 0;
+
+  // Returns an upper bound of the growth of used_bytes from writing range, without I/O.
+  [[nodiscard]] virtual uint64_t get_allocation_bound(BlockRange range) const = 0;
+  [[nodiscard]] virtual StoreUsage get_usage() const = 0;
+  [[nodiscard]] virtual uint64_t get_volume_used_bytes(VolumeId volume_id) const = 0;
+};
+
+struct StoreEnvironment {
+  Runtime& runtime;
+  DiskArray& disks;
+  PoolLocator pool;
+  Logger logger;
+  // Asks for a checkpoint, empty if necessary, so that background work can commit a new root.
+  Callback<> request_checkpoint;
+};
+
+std::unique_ptr<Store> create_store(StoreEnvironment environment);
+
+}  // namespace pairstore
