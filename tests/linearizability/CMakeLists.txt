@@ -1,0 +1,5 @@
+pairstore_add_library(linearizability pairstore_base)
+target_include_directories(pairstore_linearizability PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+
+add_executable(check_history tool/check_history_main.cc)
+target_link_libraries(check_history PRIVATE pairstore_linearizability)

@@ -1,0 +1,1 @@
+pairstore_add_test(linearizability pairstore_linearizability)
