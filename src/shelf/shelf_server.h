@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+
+#include "config/cluster_config.h"
+#include "io/runtime.h"
+
+namespace pairstore {
+
+// Serves shelf_protocol.h for the disks that one pool has in one shelf. Destroying it stops
+// serving.
+class ShelfServer {
+ public:
+  virtual ~ShelfServer() = default;
+
+  // Limits the total rate of writes to this server's data disks. 0 removes the limit.
+  virtual void set_data_write_limit(uint64_t bytes_per_second) = 0;
+};
+
+// Opens the disk files in the shelf's directory, which must exist, and listens. Labels are loaded
+// from the event loop, and requests wait for them. Fails if the address is taken or another process
+// holds a disk file. Any other problem with a disk marks only that disk as failed.
+Result<std::unique_ptr<ShelfServer>> start_shelf_server(Runtime& runtime, const PoolLocator& pool,
+                                                        size_t shelf_index);
+
+}  // namespace pairstore

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "base/task.h"
+#include "io/runtime.h"
+
+namespace pairstore {
+
+// The Linux Runtime. It may be created on one thread and run on another, but only one thread at a
+// time may use it, except for stop() and post(). The run methods must not be called from a
+// callback.
+class UringRuntime : public Runtime {
+ public:
+  static Result<std::unique_ptr<UringRuntime>> create();
+
+  // Handles events until stop() is called. A stop() that precedes run() ends it after one
+  // iteration.
+  virtual void run() = 0;
+  // Handles events until is_done() returns true. It is evaluated once per iteration. Ignores
+  // stop().
+  virtual void run_until(const std::function<bool()>& is_done) = 0;
+  // Handles events until task has returned, and returns its result. Ignores stop().
+  template <typename T>
+  T run_task(Task<T> task) {
+    run_until([&task] { return !task.is_running(); });
+    return task.take_result();
+  }
+
+  // Thread-safe and async-signal-safe. Callbacks posted before the call run before run() returns.
+  virtual void stop() = 0;
+  // Thread-safe. Runs callback from the event loop, in the order of the calls.
+  virtual void post(Callback<> callback) = 0;
+
+  // The loop increments *counter in each iteration, and iterates at least every 25 ms. counter may
+  // be in shared memory and must have no other writer. nullptr removes it.
+  virtual void set_progress_counter(std::atomic<uint64_t>* counter) = 0;
+};
+
+}  // namespace pairstore
