@@ -1,0 +1,1 @@
+pairstore_add_library(in_place_store pairstore_store)

@@ -1,0 +1,1 @@
+pairstore_add_library(store_factory pairstore_in_place_store)
