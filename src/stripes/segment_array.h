@@ -1,0 +1,147 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "store/store.h"
+
+namespace pairstore {
+
+// Chosen by the caller, from 1. The ID of a committed segment is never reused.
+using SegmentId = uint64_t;
+
+// A SegmentId in the high bits, and the index of a data block in that segment in the low bits.
+using BlockAddress = uint64_t;
+inline constexpr unsigned kSegmentOffsetBits = 26;
+
+constexpr BlockAddress make_block_address(SegmentId segment_id, uint64_t offset) {
+  return (segment_id << kSegmentOffsetBits) | offset;
+}
+constexpr SegmentId get_segment_id(BlockAddress address) { return address >> kSegmentOffsetBits; }
+constexpr uint32_t get_segment_offset(BlockAddress address) {
+  return static_cast<uint32_t>(address & ((uint64_t{1} << kSegmentOffsetBits) - 1));
+}
+
+struct BlockPointer {
+  BlockAddress address = 0;
+  uint32_t checksum = 0;  // CRC32C of the block.
+
+  bool operator==(const BlockPointer&) const = default;
+};
+
+// Opaque. Stored in the stripe's header, so that garbage collection can find a block's referrer.
+using BlockTag = std::array<uint32_t, 4>;
+
+struct BlockAppend {
+  const std::byte* data;  // kBlockSize bytes.
+  BlockTag tag;
+};
+
+struct BlockRead {
+  BlockPointer pointer;
+  std::byte* destination;  // kBlockSize bytes.
+};
+
+struct TaggedBlock {
+  BlockPointer pointer;
+  BlockTag tag;
+};
+
+struct StripeSummary {
+  std::vector<TaggedBlock> blocks;  // In any order, without the header and padding.
+  uint32_t next_offset = 0;         // Of the next stripe, or the written block count.
+};
+
+// All that is stored about a segment. The caller saves it with each checkpoint.
+struct SegmentDescriptor {
+  std::array<std::byte, 48> opaque;
+};
+
+// The widths differ only while disks are unavailable.
+enum class SegmentWidth : uint8_t {
+  kAvailableDisks,  // Fewer data columns and full parity: 2+2 with one of three shelves down.
+  kAllDisks,        // Full capacity. The columns of unavailable disks are rebuilt later.
+};
+
+// Block counts include stripe headers and padding, and exclude parity.
+struct SegmentState {
+  uint32_t capacity_blocks = 0;
+  uint32_t written_blocks = 0;
+  // Moving the live blocks to a new segment now would restore redundancy or capacity.
+  bool needs_relocation = false;
+};
+
+// Append-only, erasure-coded segments of checksummed blocks on a pool's data disks. A segment is a
+// sequence of stripes, each with a header that lists the tags and checksums of its blocks. Rows
+// that were flushed are never written again, except with identical contents by a repair.
+//
+// Can be destroyed between any two events, after the tasks that it returned.
+class SegmentArray {
+ public:
+  virtual ~SegmentArray() = default;
+
+  // Persistence. None of these performs I/O.
+
+  // Returns the state that belongs to no segment. It is part of the store's root.
+  [[nodiscard]] virtual std::string encode_state() = 0;
+  // state is a result of encode_state(), or empty for a new pool. Called first.
+  virtual Status restore_state(const std::string& state) = 0;
+  [[nodiscard]] virtual SegmentDescriptor describe_segment(SegmentId segment_id) const = 0;
+  // A restored segment is readable at once, and accepts no appends.
+  virtual Status restore_segment(SegmentId segment_id, const SegmentDescriptor& descriptor) = 0;
+  // Every segment has been restored: all other space is free, and rebuild and scrub may start.
+  virtual void finish_restore() = 0;
+
+  // Writing. A checkpoint calls begin_checkpoint(), appends, describe_segment() for every segment,
+  // appends, flush(), encode_state() and, once the root is committed, confirm_checkpoint().
+
+  // Waits until enough disks are available for writing.
+  virtual Task<> begin_checkpoint() = 0;
+  // Requires get_free_segment_count() > 0. If too few disks are available, flush() fails.
+  virtual void create_segment(SegmentId segment_id, SegmentWidth width) = 0;
+  // Copies a prefix of blocks to the segment, appends their pointers to `pointers`, and returns the
+  // prefix's length. Consecutive blocks of one call are mostly adjacent on one disk. Returns 0 only
+  // if the segment accepts no more appends: it is full, or the set of available disks has changed.
+  virtual size_t append_blocks(SegmentId segment_id, std::span<const BlockAppend> blocks,
+                               std::vector<BlockPointer>& pointers) = 0;
+  // Ends the segment's current stripe, if any, so that describe_segment() covers every append.
+  virtual void finish_stripe(SegmentId segment_id) = 0;
+  // Waits until the appended bytes that are not yet written are below a limit.
+  virtual Task<> wait_for_write_capacity() = 0;
+  // Finishes all stripes and makes them durable. Fails if a write or sync has failed since
+  // begin_checkpoint(). Then the blocks appended since are lost, their segments accept no more
+  // appends, and the caller starts again at begin_checkpoint(). No write is outstanding afterwards.
+  virtual Task<Status> flush() = 0;
+  virtual void confirm_checkpoint() = 0;
+  // Frees the segment's space for immediate reuse. The caller has no I/O outstanding on it.
+  virtual void delete_segment(SegmentId segment_id) = 0;
+
+  // Reading. A block is readable once it is flushed. Reads wait while too few disks are available,
+  // and fail only if no combination of columns matches the checksum.
+
+  // reads need not outlive the call. on_complete runs from the event loop, after the last access to
+  // a destination. On failure, the contents of every destination are unspecified.
+  virtual void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) = 0;
+  // offset is 0 or a next_offset below the segment's written_blocks.
+  virtual Task<Result<StripeSummary>> read_stripe_summary(SegmentId segment_id,
+                                                          uint32_t offset) = 0;
+  // Reads every column of the segment without repairing it. Returns one line for each defect.
+  virtual Task<std::vector<std::string>> verify_segment(SegmentId segment_id) = 0;
+
+  // State.
+
+  virtual void handle_disk_state_change() = 0;
+  [[nodiscard]] virtual SegmentState get_segment_state(SegmentId segment_id) const = 0;
+  // Returns capacity_blocks of a segment that is created now.
+  [[nodiscard]] virtual uint32_t get_new_segment_capacity(SegmentWidth width) const = 0;
+  // Returns how many more segments, of either width, can be created.
+  [[nodiscard]] virtual size_t get_free_segment_count() const = 0;
+  [[nodiscard]] virtual uint64_t get_degraded_bytes() const = 0;
+};
+
+// environment must outlive the result.
+std::unique_ptr<SegmentArray> create_segment_array(StoreEnvironment& environment);
+
+}  // namespace pairstore
