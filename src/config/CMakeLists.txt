@@ -1,1 +1,1 @@
-pairstore_add_library(config pairstore_io tomlplusplus::tomlplusplus)
+pairstore_add_library(config pairstore_io absl::time tomlplusplus::tomlplusplus)

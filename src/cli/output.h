@@ -1,0 +1,19 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <vector>
+
+namespace pairstore {
+
+using Json = nlohmann::ordered_json;
+using Table = std::vector<std::vector<std::string>>;
+
+// Prints the rows of table to standard output in aligned columns.
+void print_table(const Table& table);
+void print_json(const Json& value);
+
+// Prints a progress or warning line to standard error.
+void print_notice(const std::string& message);
+
+}  // namespace pairstore

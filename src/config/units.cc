@@ -1,0 +1,120 @@
+#include "config/units.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <limits>
+
+namespace pairstore {
+namespace {
+
+constexpr std::string_view kSizeUnits = "KMGTP";
+
+// Returns nullopt unless unit is "", "B", or a letter of kSizeUnits followed by "", "B" or "IB".
+std::optional<uint64_t> get_unit_multiplier(std::string_view unit) {
+  if (unit.empty() || unit == "B") return 1;
+  const size_t index = kSizeUnits.find(unit.front());
+  const std::string_view suffix = unit.substr(1);
+  if (index == std::string_view::npos || (!suffix.empty() && suffix != "B" && suffix != "IB")) {
+    return std::nullopt;
+  }
+  return kKiB << (10 * index);
+}
+
+bool is_host_character(char character) {
+  return absl::ascii_isalnum(character) || std::string_view(".-_:%").contains(character);
+}
+
+}  // namespace
+
+Result<uint64_t> parse_size(std::string_view text) {
+  long double number = 0;  // Represents every 64-bit integer exactly.
+  const auto [unit_start, error] =
+      std::from_chars(text.begin(), text.end(), number, std::chars_format::fixed);
+  std::string unit = absl::AsciiStrToUpper(std::string(unit_start, text.end()));
+  absl::StripAsciiWhitespace(&unit);
+  const auto multiplier = get_unit_multiplier(unit);
+  if (error != std::errc() || !absl::ascii_isdigit(text.front()) || !multiplier) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is not a size; use a number with K, M, G or T, such as 256M", text);
+  }
+  const long double size_bytes = number * static_cast<long double>(*multiplier);
+  if (size_bytes > std::numeric_limits<int64_t>::max()) {
+    return make_error(ErrorCode::kInvalidArgument, "size '{}' is too large; the limit is 8191P",
+                      text);
+  }
+  if (size_bytes != std::floor(size_bytes)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "size '{}' is not a whole number of bytes; use a smaller unit", text);
+  }
+  return static_cast<uint64_t>(size_bytes);
+}
+
+std::string format_size(uint64_t size_bytes) {
+  std::string unit;
+  for (const char next_unit : kSizeUnits) {
+    if (size_bytes == 0 || size_bytes % kKiB != 0) break;
+    size_bytes /= kKiB;
+    unit = next_unit;
+  }
+  return fmt::format("{}{}", size_bytes, unit);
+}
+
+std::string format_rounded_size(uint64_t size_bytes) {
+  auto value = static_cast<double>(size_bytes);
+  std::string unit;
+  for (const char next_unit : kSizeUnits) {
+    if (value < kKiB) break;
+    value /= kKiB;
+    unit = next_unit;
+  }
+  return fmt::format("{:g}{}", std::round(value * 10) / 10, unit);
+}
+
+Result<Duration> parse_duration(std::string_view text) {
+  // Keeps sums of time points and durations far from overflow.
+  constexpr absl::Duration kMaxDuration = absl::Hours(24 * 365);
+  std::string normalized = absl::AsciiStrToLower(std::string(text));
+  // One space is allowed between the number and its unit.
+  const size_t space = normalized.find(' ');
+  if (space != std::string::npos && absl::ascii_isalpha(normalized[space + 1])) {
+    normalized.erase(space, 1);
+  }
+  absl::Duration duration;
+  if (!absl::ParseDuration(normalized, &duration) || duration < absl::ZeroDuration() ||
+      duration > kMaxDuration) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is not a duration between 0 and {}; use a number with ms, s, m or h, "
+                      "such as 350ms",
+                      text, absl::FormatDuration(kMaxDuration));
+  }
+  return absl::ToChronoNanoseconds(duration);
+}
+
+std::string format_duration(Duration duration) {
+  return absl::FormatDuration(absl::FromChrono(duration));
+}
+
+Result<Address> parse_address(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  const bool has_colon = colon != std::string_view::npos;
+  std::string_view host = has_colon ? text.substr(0, colon) : "";
+  const std::string port_text(has_colon ? text.substr(colon + 1) : text);
+  const bool is_bracketed = host.size() > 2 && host.starts_with('[') && host.ends_with(']');
+  if (is_bracketed) host = host.substr(1, host.size() - 2);
+  uint32_t port = 0;
+  if (!absl::SimpleAtoi(port_text, &port) || port == 0 || port > UINT16_MAX ||
+      host.contains(':') != is_bracketed || !std::ranges::all_of(host, is_host_character)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is not an address; use HOST:PORT, [IPV6]:PORT or :PORT with a port "
+                      "from 1 to 65535",
+                      text);
+  }
+  return Address{std::string(host.empty() ? "127.0.0.1" : host), static_cast<uint16_t>(port)};
+}
+
+}  // namespace pairstore
