@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/task.h"
+#include "config/cluster_config.h"
+#include "io/runtime.h"
+#include "protocol/host.pb.h"
+
+namespace pairstore {
+
+struct PoolClientOptions {
+  // Stable across restarts of this client. If it is not empty, the client fences every earlier
+  // incarnation with the same name before it sends its first read, write or command.
+  std::string instance_name;
+  // Without a timeout a request waits until the pool answers it. A write that fails with kTimeout
+  // has an unknown outcome, but is never applied after a write that is submitted after the failure.
+  std::optional<Duration> request_timeout;
+  // Whether to log stalls, relaying and permanent failures.
+  bool is_logging_enabled = true;
+};
+
+struct PoolClientStatistics {
+  ClientId client_id = 0;     // Of the current session.
+  Epoch epoch = 0;            // The highest that an owner has announced.
+  uint64_t resend_count = 0;  // Transmissions of a request ID after its first.
+  bool is_relayed = false;    // The owner is reached through its partner.
+};
+
+// The failover client of one pool. It stays connected to both controllers and resends unanswered
+// requests to each new owner, so a takeover is a delay and each write is applied once.
+//
+// Not thread-safe. Concurrent requests are applied in any order. kFenced, kDataLoss and a refused
+// handshake are permanent: every later request fails with the same error. Destroying the client
+// drops the callbacks of unfinished requests. It must outlive the tasks that it returns.
+class PoolClient {
+ public:
+  virtual ~PoolClient() = default;
+
+  // offset and the length are multiples of kSectorSize, and the length is positive. The buffer must
+  // stay valid, and data unchanged, until on_complete runs. on_complete runs from the event loop,
+  // never inside the call. It may submit requests, but must not destroy the client. A request above
+  // kMaxTransferSize (kMaxZeroSize for zero) is split at block boundaries and is not atomic. The
+  // caller bounds the number of unfinished requests.
+  virtual void read(VolumeId volume_id, uint64_t offset, MutableByteSpan destination,
+                    Callback<Status> on_complete) = 0;
+  virtual void write(VolumeId volume_id, uint64_t offset, ByteSpan data,
+                     Callback<Status> on_complete) = 0;
+  virtual void zero(VolumeId volume_id, uint64_t offset, uint64_t length,
+                    Callback<Status> on_complete) = 0;
+
+  // A coroutine that has awaited one of these tasks may destroy the client.
+  virtual Task<Status> execute_command(proto::Command command) = 0;
+  // An empty volume_name selects every volume. Opens no session, and so fences nothing.
+  virtual Task<Result<proto::QueryResult>> query_volumes(std::string volume_name) = 0;
+  // Optional: the first request that needs a session opens it.
+  virtual Task<Status> open_session() = 0;
+  // Waits for unfinished requests and then frees the session, within timeout in total. Requests
+  // that are still unfinished, and later ones, fail with kCancelled.
+  virtual Task<Status> close_session(Duration timeout) = 0;
+
+  [[nodiscard]] virtual PoolClientStatistics get_statistics() const = 0;
+};
+
+// Starts connecting and returns at once.
+std::unique_ptr<PoolClient> create_pool_client(Runtime& runtime, const PoolLocator& pool,
+                                               PoolClientOptions options = {});
+
+}  // namespace pairstore
