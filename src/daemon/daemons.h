@@ -11,7 +11,8 @@ namespace pairstore {
 
 // Marker files for fault injection, in a node's directory. Read at startup and on SIGUSR1.
 inline constexpr std::string_view kLinkCutMarkerName = "link-cut";
-inline constexpr std::string_view kWriteLimitMarkerName = "write-limit";  // Bytes per second.
+// Holds bytes per second for the whole shelf, which its pools share equally.
+inline constexpr std::string_view kWriteLimitMarkerName = "write-limit";
 
 struct DaemonOptions {
   // A watchdog's name is its controller's name followed by "-watchdog". An unknown name is

@@ -12,7 +12,7 @@ struct ControllerObservation {
   // The latest start of the controller that has been observed, or 0 if none has.
   uint64_t incarnation = 0;
   bool is_alive = false;
-  // One per event loop. Each changes at least once per get_progress_interval(), even when idle.
+  // One per event loop. Each changes several times per watchdog.hang_timeout, even when idle.
   std::vector<uint64_t> progress_counters;
 };
 
@@ -42,7 +42,7 @@ struct WatchdogOptions {
   size_t controller_index = 0;  // Of the observed controller.
 };
 
-// The period at which event loops publish progress and the watchdog polls it.
+// The period at which the watchdog polls the progress counters.
 Duration get_progress_interval(const Settings& settings);
 
 // monitor and options.cluster must outlive the Watchdog.

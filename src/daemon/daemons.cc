@@ -1,0 +1,151 @@
+#include "daemon/daemons.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "controller/pool_node.h"
+#include "daemon/cuttable_network.h"
+#include "daemon/daemon_process.h"
+#include "daemon/process_monitor.h"
+#include "daemon/status_page.h"
+#include "shelf/shelf_server.h"
+
+namespace pairstore {
+namespace {
+
+struct NodeLocation {
+  size_t pair_index;
+  size_t node_index;
+  size_t pool_count;
+  std::string directory;
+};
+
+// Searches the member nodes of every pair for the node whose name followed by suffix is name.
+template <typename Nodes>
+Result<NodeLocation> locate_node(const ClusterConfig& cluster, Nodes PairConfig::* nodes,
+                                 const std::string& name, const std::string& suffix = "") {
+  std::vector<std::string> valid_names;
+  for (size_t pair_index = 0; pair_index < cluster.pairs.size(); ++pair_index) {
+    const PairConfig& pair = cluster.pairs[pair_index];
+    for (size_t node_index = 0; node_index < (pair.*nodes).size(); ++node_index) {
+      const auto& node = (pair.*nodes)[node_index];
+      if (valid_names.emplace_back(node.name + suffix) == name) {
+        return NodeLocation{pair_index, node_index, pair.pools.size(), node.directory};
+      }
+    }
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "the cluster file has no node '{}' of this kind; use one of: {}", name,
+                    absl::StrJoin(valid_names, ", "));
+}
+
+struct ControllerLoop {
+  std::unique_ptr<CuttableNetwork> link_network;
+  std::unique_ptr<PoolNode> node;
+
+  Status start(Runtime& runtime, const PoolNodeOptions& options) {
+    link_network = std::make_unique<CuttableNetwork>(runtime);
+    auto started = start_pool_node(runtime, *link_network, options);
+    if (!started) return forward_error(started);
+    node = std::move(*started);
+    return {};
+  }
+
+  Status shut_down() { return node ? std::exchange(node, nullptr)->shut_down() : Status(); }
+};
+
+// The journal has its own lock because it may be a symbolic link that another directory shares.
+Status lock_controller_files(DaemonProcess& process, const std::string& directory) {
+  if (Status locked = process.hold_lock(lock_directory(directory)); !locked) return locked;
+  return process.hold_lock(lock_file(directory + "/journal"));
+}
+
+}  // namespace
+
+Status run_controller(const ClusterConfig& cluster, const DaemonOptions& options) {
+  const auto node = locate_node(cluster, &PairConfig::controllers, options.node_name);
+  if (!node) return forward_error(node);
+  DaemonProcess process(options);
+  if (Status locked = lock_controller_files(process, node->directory); !locked) return locked;
+
+  std::vector<ControllerLoop> loops(node->pool_count);
+  const absl::Cleanup shut_down_after_startup_error = [&loops] {
+    for (ControllerLoop& loop : loops) std::ignore = loop.shut_down();
+  };
+  uint64_t incarnation = 0;
+  Status started = process.start_services(loops.size(), [&](Runtime& runtime, size_t index) {
+    while (incarnation == 0) incarnation = runtime.generate_random();
+    return loops[index].start(runtime,
+                              {{&cluster, node->pair_index, index}, node->node_index, incarnation});
+  });
+  if (!started) return started;
+
+  auto page = StatusPage::publish(node->directory, incarnation, loops.size());
+  if (!page) return forward_error(page);
+  for (size_t index = 0; index < loops.size(); ++index) {
+    process.get_runtime(index).set_progress_counter(&(*page)->get_progress_counter(index));
+  }
+  const auto apply_markers = [&loops](size_t index, const FaultMarkers& markers) {
+    loops[index].link_network->set_cut(markers.is_link_cut);
+  };
+  const auto shut_down = [&](size_t index) {
+    process.get_runtime(index).set_progress_counter(nullptr);
+    return loops[index].shut_down();
+  };
+  return process.run_until_stopped({.marker_directory = node->directory,
+                                    .apply_markers = apply_markers,
+                                    .on_stop = [&page] { (*page)->report_exit(); },
+                                    .shut_down = shut_down});
+}
+
+Status run_shelf(const ClusterConfig& cluster, const DaemonOptions& options) {
+  const auto node = locate_node(cluster, &PairConfig::shelves, options.node_name);
+  if (!node) return forward_error(node);
+  DaemonProcess process(options);
+  if (Status locked = process.hold_lock(lock_directory(node->directory)); !locked) return locked;
+
+  std::vector<std::unique_ptr<ShelfServer>> servers(node->pool_count);
+  Status started =
+      process.start_services(servers.size(), [&](Runtime& runtime, size_t index) -> Status {
+        auto server =
+            start_shelf_server(runtime, {&cluster, node->pair_index, index}, node->node_index);
+        if (!server) return forward_error(server);
+        servers[index] = std::move(*server);
+        return {};
+      });
+  if (!started) return started;
+
+  const auto apply_markers = [&servers](size_t index, const FaultMarkers& markers) {
+    servers[index]->set_data_write_limit(
+        divide_rounding_up(markers.write_limit_bytes_per_second, servers.size()));
+  };
+  return process.run_until_stopped(
+      {.marker_directory = node->directory, .apply_markers = apply_markers});
+}
+
+Status run_watchdog(const ClusterConfig& cluster, const DaemonOptions& options) {
+  const auto node = locate_node(cluster, &PairConfig::controllers, options.node_name, "-watchdog");
+  if (!node) return forward_error(node);
+  DaemonProcess process(options);
+  if (Status created = create_private_directory(node->directory); !created) return created;
+  Status locked = process.hold_lock(lock_file(node->directory + "/watchdog.lock"));
+  if (!locked) return locked;
+  std::ignore = std::signal(SIGCHLD, SIG_IGN);  // Reaps the controllers that a reset starts.
+
+  std::unique_ptr<ProcessMonitor> monitor;
+  std::unique_ptr<Watchdog> watchdog;
+  Status started = process.start_services(1, [&](UringRuntime& runtime, size_t /*index*/) {
+    monitor = std::make_unique<ProcessMonitor>(node->directory, process.get_logger(), [&] {
+      runtime.post([&watchdog] { watchdog->check_controller(); });
+    });
+    watchdog = start_watchdog(runtime, *monitor, {&cluster, node->pair_index, node->node_index});
+    return Status();
+  });
+  if (!started) return started;
+  return process.run_until_stopped({});
+}
+
+}  // namespace pairstore

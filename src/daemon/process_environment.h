@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+
+namespace pairstore {
+
+// The process-wide state of a daemon: signal mask, descriptor limit and asynchronous logging to
+// standard error. Construct it before any other thread exists. Destroying it flushes the log.
+class ProcessEnvironment {
+ public:
+  ProcessEnvironment();
+  ~ProcessEnvironment();
+
+ private:
+  class AsyncLogging;
+  std::unique_ptr<AsyncLogging> logging_;
+};
+
+enum class SignalRequest : uint8_t { kStop, kReloadMarkers };
+
+// Blocks until SIGTERM, SIGINT or SIGUSR1 arrives. Requires a ProcessEnvironment.
+SignalRequest wait_for_signal();
+
+}  // namespace pairstore
