@@ -7,13 +7,15 @@
 
 namespace pairstore {
 
-inline constexpr int64_t kClusterFileVersion = 1;
+inline constexpr uint64_t kClusterFileVersion = 1;
+inline constexpr std::string_view kDefaultSecretFileName = "secret";
 
 // Reads and validates the cluster file and its secret file. Every directory in the result is
 // absolute.
 Result<ClusterConfig> load_cluster_config(const std::string& path);
 
-// Returns the text of a cluster file for config that refers to secret_file for the secret.
-std::string format_cluster_config(const ClusterConfig& config, const std::string& secret_file);
+// Returns the text of a cluster file to be stored in base_directory, which is absolute, beside a
+// secret file named kDefaultSecretFileName. Paths inside base_directory are written as relative.
+std::string format_cluster_config(const ClusterConfig& config, const std::string& base_directory);
 
 }  // namespace pairstore

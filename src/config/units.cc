@@ -31,6 +31,12 @@ bool is_host_character(char character) {
 
 }  // namespace
 
+Result<uint64_t> parse_count(std::string_view text) {
+  int64_t count = 0;
+  if (absl::SimpleAtoi(std::string(text), &count) && count > 0) return count;
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is not valid; use a positive integer", text);
+}
+
 Result<uint64_t> parse_size(std::string_view text) {
   long double number = 0;  // Represents every 64-bit integer exactly.
   const auto [unit_start, error] =

@@ -7,6 +7,9 @@
 
 namespace pairstore {
 
+// Parses a positive decimal integer.
+Result<uint64_t> parse_count(std::string_view text);
+
 // Parses a byte count such as "4096", "256M", "1.5 GiB" or "4kb". Units are binary.
 Result<uint64_t> parse_size(std::string_view text);
 // Exact, so parse_size() reverses it: "256M", "4097".

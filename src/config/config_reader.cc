@@ -1,0 +1,179 @@
+#include <absl/strings/ascii.h>
+
+#include <filesystem>
+#include <fstream>
+#include <set>
+
+#include "config/config_file.h"
+#include "config/settings_table.h"
+#include "config/table_reader.h"
+#include "config/topology.h"
+#include "config/units.h"
+#include "config/validation.h"
+
+namespace pairstore {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMinSecretLength = 16;
+constexpr uint64_t kMaxFileSize = 16 * kMiB;
+
+Result<std::string> read_text_file(const fs::path& path) {
+  std::error_code error;
+  const uint64_t size = fs::file_size(path, error);
+  if (error) return make_error(ErrorCode::kIoError, "{}", error.message());
+  if (size > kMaxFileSize) {
+    return make_error(ErrorCode::kInvalidArgument, "larger than {}", format_size(kMaxFileSize));
+  }
+  std::string text(size, '\0');
+  if (std::ifstream(path).read(text.data(), std::ssize(text))) return text;
+  return make_error(ErrorCode::kIoError, "{}", std::generic_category().message(errno));
+}
+
+Result<std::string> read_secret(const fs::path& path) {
+  Result<std::string> secret = read_text_file(path);
+  if (!secret) {
+    return make_error(secret.error().code,
+                      "cannot read secret_file {}: {}; copy it from another node of the cluster",
+                      path.string(), secret.error().message);
+  }
+  std::error_code error;  // An error yields perms::unknown, which is refused.
+  const fs::perms permissions = fs::status(path, error).permissions();
+  if ((permissions & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "secret_file {0} has mode {1:o}, so other users can access it; run "
+                      "`chmod 600 {0}`",
+                      path.string(), std::to_underlying(permissions));
+  }
+  absl::StripAsciiWhitespace(&*secret);
+  if (secret->size() < kMinSecretLength) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "secret_file {} holds fewer than {} characters; generate a secret with "
+                      "`openssl rand -hex 32`",
+                      path.string(), kMinSecretLength);
+  }
+  return secret;
+}
+
+template <typename NodeConfig, size_t kCount>
+void read_nodes(TableReader& pair_table, std::string_view key, const fs::path& base_directory,
+                std::array<NodeConfig, kCount>& nodes) {
+  std::vector<TableReader> tables = pair_table.read_tables(key);
+  if (tables.empty()) return;  // check_keys() reports the misspelled or missing key.
+  if (tables.size() != kCount) {
+    pair_table.report_error(key, fmt::format("a pair needs exactly {} [[pairs.{}]] tables, not {}",
+                                             kCount, key, tables.size()));
+    return;
+  }
+  for (size_t index = 0; index < kCount; ++index) {
+    TableReader& table = tables[index];
+    NodeConfig& node = nodes[index];
+    table.read_string("name", node.name);
+    std::string directory = node.name;
+    table.read_string("directory", directory);
+    node.directory = (base_directory / directory / "").lexically_normal().parent_path();
+    table.read_value("address", parse_address, node.address);
+    if constexpr (std::is_same_v<NodeConfig, ControllerConfig>) {
+      table.read_value("link_address", parse_address, node.link_address);
+      table.check_keys({"link_address"});
+    }
+    table.check_keys({"name", "address"});
+  }
+}
+
+PoolConfig read_pool(TableReader& table, const PairConfig& pair) {
+  PoolConfig pool;
+  std::string home_owner;
+  table.read_string("name", pool.name);
+  table.read_string("home_owner", home_owner);
+  table.read_value("capacity", parse_size, pool.capacity_bytes);
+  table.read_value("data_disks_per_shelf", parse_count, pool.data_disks_per_shelf);
+  pool.data_disk_size_bytes =
+      get_default_data_disk_size(pool.capacity_bytes, pool.data_disks_per_shelf);
+  table.read_value("data_disk_size", parse_size, pool.data_disk_size_bytes);
+  table.check_keys({"name", "home_owner", "capacity"});
+
+  pool.home_owner_index = home_owner == pair.controllers[0].name ? 0 : 1;
+  if (home_owner != pair.controllers[pool.home_owner_index].name) {
+    table.report_error("home_owner",
+                       fmt::format("home_owner '{}' is not in pair '{}'; use {} or {}", home_owner,
+                                   pair.name, pair.controllers[0].name, pair.controllers[1].name));
+  }
+  return pool;
+}
+
+PairConfig read_pair(TableReader& table, const fs::path& base_directory) {
+  PairConfig pair;
+  table.read_string("name", pair.name);
+  table.read_value("journal_size", parse_size, pair.journal_size_bytes);
+  read_nodes(table, "controllers", base_directory, pair.controllers);
+  read_nodes(table, "shelves", base_directory, pair.shelves);
+  std::vector<TableReader> pool_tables = table.read_tables("pools");
+  table.check_keys({"name", "journal_size", "controllers", "shelves", "pools"});
+  for (TableReader& pool_table : pool_tables) pair.pools.push_back(read_pool(pool_table, pair));
+  return pair;
+}
+
+Settings read_settings(TableReader& table) {
+  Settings settings;
+  std::set<std::string> sections;
+  for (const FormattedSetting& setting : format_settings(settings)) {
+    sections.insert(setting.key.substr(0, setting.key.find('.')));
+  }
+  for (const std::string& section : sections) {
+    table.read_section(section, std::bind_front(apply_setting, std::ref(settings)));
+  }
+  return settings;
+}
+
+Result<toml::table> parse_toml_file(const fs::path& path) {
+  const Result<std::string> text = read_text_file(path);
+  if (!text) return make_error(text.error().code, "{}; check the path", text.error().message);
+  try {
+    return toml::parse(*text);
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::kInvalidArgument, "line {}: invalid TOML: {}",
+                      error.source().begin.line, error.description());
+  }
+}
+
+Result<ClusterConfig> read_cluster(const fs::path& path) {
+  const Result<toml::table> document = parse_toml_file(path);
+  if (!document) return forward_error(document);
+  const fs::path base_directory = fs::absolute(path).parent_path();
+  Status status;
+  TableReader table(*document, status);
+
+  uint64_t version = kClusterFileVersion;
+  table.read_value("version", parse_count, version);
+  if (version != kClusterFileVersion) {
+    table.report_error("version",
+                       fmt::format("version {} is not supported; this release reads version {}",
+                                   version, kClusterFileVersion));
+  }
+  std::string secret_file(kDefaultSecretFileName);
+  table.read_string("secret_file", secret_file);
+  ClusterConfig config{.settings = read_settings(table)};
+  for (TableReader& pair_table : table.read_tables("pairs")) {
+    config.pairs.push_back(read_pair(pair_table, base_directory));
+  }
+  table.check_keys({"version", "pairs"});
+  if (status) status = validate_cluster_config(config);
+  if (!status) return forward_error(status);
+
+  Result<std::string> secret = read_secret(base_directory / secret_file);
+  if (!secret) return forward_error(secret);
+  config.secret = std::move(*secret);
+  return config;
+}
+
+}  // namespace
+
+Result<ClusterConfig> load_cluster_config(const std::string& path) {
+  Result<ClusterConfig> config = read_cluster(path);
+  if (config) return config;
+  return make_error(config.error().code, "cluster file {}: {}", path, config.error().message);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,73 @@
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "config/config_file.h"
+#include "config/settings_table.h"
+#include "config/units.h"
+
+namespace pairstore {
+namespace {
+
+// toml::table sorts its keys, so lines are written one by one to keep each name first.
+void write_string(std::ostream& output, std::string_view key, std::string_view text) {
+  const toml::value<std::string> value{std::string(text)};
+  output << key << " = " << toml::toml_formatter(value, toml::format_flags::none) << '\n';
+}
+
+void write_settings(std::ostream& output, const Settings& settings) {
+  std::string current_section;
+  for (const FormattedSetting& setting : format_settings(settings)) {
+    const std::pair<std::string, std::string> key_parts = absl::StrSplit(setting.key, '.');
+    const auto& [section, name] = key_parts;
+    if (section != current_section) output << "\n[" << section << "]\n";
+    current_section = section;
+    output << name << " = " << setting.toml_value << '\n';
+  }
+}
+
+template <typename NodeConfig>
+void write_node(std::ostream& output, const NodeConfig& node, const std::string& base_directory) {
+  write_string(output, "name", node.name);
+  write_string(output, "directory",
+               std::string(absl::StripPrefix(node.directory, base_directory + "/")));
+  write_string(output, "address", node.address.to_string());
+}
+
+void write_pair(std::ostream& output, const PairConfig& pair, const std::string& base_directory) {
+  output << "\n[[pairs]]\n";
+  write_string(output, "name", pair.name);
+  write_string(output, "journal_size", format_size(pair.journal_size_bytes));
+  for (const ControllerConfig& controller : pair.controllers) {
+    output << "\n[[pairs.controllers]]\n";
+    write_node(output, controller, base_directory);
+    write_string(output, "link_address", controller.link_address.to_string());
+  }
+  for (const ShelfConfig& shelf : pair.shelves) {
+    output << "\n[[pairs.shelves]]\n";
+    write_node(output, shelf, base_directory);
+  }
+  for (const PoolConfig& pool : pair.pools) {
+    output << "\n[[pairs.pools]]\n";
+    write_string(output, "name", pool.name);
+    write_string(output, "home_owner", pair.controllers[pool.home_owner_index].name);
+    write_string(output, "capacity", format_size(pool.capacity_bytes));
+    output << "data_disks_per_shelf = " << pool.data_disks_per_shelf << '\n';
+    write_string(output, "data_disk_size", format_size(pool.data_disk_size_bytes));
+  }
+}
+
+}  // namespace
+
+std::string format_cluster_config(const ClusterConfig& config, const std::string& base_directory) {
+  std::ostringstream output;
+  output << "version = " << kClusterFileVersion << '\n';
+  write_string(output, "secret_file", kDefaultSecretFileName);
+  write_settings(output, config.settings);
+  for (const PairConfig& pair : config.pairs) write_pair(output, pair, base_directory);
+  return output.str();
+}
+
+}  // namespace pairstore

@@ -1,0 +1,132 @@
+#include "config/settings_table.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "config/units.h"
+
+namespace pairstore {
+namespace {
+
+// One member of a Settings object.
+struct Setting {
+  std::string_view key;
+  std::function<Status(std::string_view)> assign;
+  std::string toml_value;
+};
+
+template <typename T, typename Parser>
+Setting bind_value(std::string_view key, T& member, Parser parse_value, std::string toml_value) {
+  const auto assign = [&member, parse_value](std::string_view text) -> Status {
+    const auto value = parse_value(text);
+    if (!value) return forward_error(value);
+    member = static_cast<T>(*value);
+    return {};
+  };
+  return {key, assign, std::move(toml_value)};
+}
+
+std::string add_quotes(std::string_view text) { return fmt::format("\"{}\"", text); }
+
+// Returns a parser that yields the index of its argument in choices.
+auto make_choice_parser(const std::vector<std::string_view>& choices) {
+  return [choices](std::string_view text) -> Result<size_t> {
+    const auto choice = std::ranges::find(choices, absl::AsciiStrToLower(std::string(text)));
+    if (choice != choices.end()) return choice - choices.begin();
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is not valid; use {}", text,
+                      fmt::join(choices, " or "));
+  };
+}
+
+Setting bind_duration(std::string_view key, Duration& member,
+                      Duration minimum = std::chrono::milliseconds(1)) {
+  const auto parse_value = [minimum](std::string_view text) -> Result<Duration> {
+    auto duration = parse_duration(text);
+    if (!duration || *duration >= minimum) return duration;
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is too short; use at least {}", text,
+                      format_duration(minimum));
+  };
+  return bind_value(key, member, parse_value, add_quotes(format_duration(member)));
+}
+
+[[maybe_unused]] Setting bind_size(std::string_view key, uint64_t& member) {
+  return bind_value(key, member, parse_size, add_quotes(format_size(member)));
+}
+
+Setting bind_count(std::string_view key, uint64_t& member) {
+  return bind_value(key, member, parse_count, std::to_string(member));
+}
+
+Setting bind_boolean(std::string_view key, bool& member) {
+  return bind_value(key, member, make_choice_parser({"false", "true"}), fmt::to_string(member));
+}
+
+// names is in the order of the enumerators.
+template <typename Enum>
+Setting bind_enum(std::string_view key, Enum& member, const std::vector<std::string_view>& names) {
+  return bind_value(key, member, make_choice_parser(names),
+                    add_quotes(names[std::to_underlying(member)]));
+}
+
+std::vector<Setting> bind_settings(Settings& settings) {
+  using std::chrono::milliseconds;
+  return {
+      bind_duration("detection.heartbeat_interval", settings.detection.heartbeat_interval),
+      bind_duration("detection.peer_timeout", settings.detection.peer_timeout),
+      bind_duration("detection.shelf_timeout", settings.detection.shelf_timeout),
+      bind_duration("detection.host_timeout", settings.detection.host_timeout),
+      // An idle event loop publishes its progress only every 25 ms.
+      bind_duration("watchdog.hang_timeout", settings.watchdog.hang_timeout, milliseconds(100)),
+      bind_duration("watchdog.reset_timeout", settings.watchdog.reset_timeout),
+      bind_duration("watchdog.keepalive_interval", settings.watchdog.keepalive_interval),
+      bind_enum("takeover.on_stale_mirror", settings.takeover.on_stale_mirror,
+                {"offline", "recover"}),
+      bind_boolean("giveback.automatic", settings.giveback.automatic),
+      bind_duration("giveback.stable_period", settings.giveback.stable_period, Duration::zero()),
+      bind_duration("checkpoint.interval", settings.checkpoint.interval),
+      bind_duration("session.expiry", settings.session.expiry),
+      bind_count("session.max_count", settings.session.max_count),
+  };
+}
+
+}  // namespace
+
+std::vector<FormattedSetting> format_settings(Settings settings) {
+  std::vector<FormattedSetting> formatted;
+  for (const Setting& setting : bind_settings(settings)) {
+    formatted.push_back({std::string(setting.key), setting.toml_value});
+  }
+  return formatted;
+}
+
+Status apply_setting(Settings& settings, std::string_view key, std::string_view value) {
+  std::vector<std::string_view> known_keys;
+  for (const Setting& setting : bind_settings(settings)) {
+    known_keys.push_back(setting.key);
+    if (setting.key != key) continue;
+    const Status assigned = setting.assign(value);
+    if (assigned) return {};
+    return make_error(assigned.error().code, "{}: {}", key, assigned.error().message);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "unknown setting '{}'; use one of: {}", key,
+                    fmt::join(known_keys, ", "));
+}
+
+Status apply_assignment(Settings& settings, const std::string& assignment) {
+  const absl::string_view text = assignment;
+  const size_t separator = text.find('=');
+  if (separator == absl::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' has no value; use KEY=VALUE, such as giveback.automatic=false",
+                      assignment);
+  }
+  const auto key = absl::StripAsciiWhitespace(text.substr(0, separator));
+  const auto value = absl::StripAsciiWhitespace(text.substr(separator + 1));
+  return apply_setting(settings, std::string(key),
+                       std::string(absl::StripSuffix(absl::StripPrefix(value, "\""), "\"")));
+}
+
+}  // namespace pairstore

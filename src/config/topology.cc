@@ -1,0 +1,41 @@
+#include "config/topology.h"
+
+#include <fmt/format.h>
+
+namespace pairstore {
+
+Result<ControllerLocator> find_controller(const ClusterConfig& config, std::string_view name) {
+  std::vector<std::string_view> known_names;
+  for (const PairConfig& pair : config.pairs) {
+    for (size_t index = 0; index < kControllerCount; ++index) {
+      if (known_names.emplace_back(pair.controllers[index].name) != name) continue;
+      std::vector<PoolLocator> pools = list_pools(config);
+      std::erase_if(pools, [&pair](const PoolLocator& pool) { return &pool.get_pair() != &pair; });
+      return ControllerLocator{pools, index};
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "the cluster has no controller '{}'; use one of: {}",
+                    name, fmt::join(known_names, ", "));
+}
+
+std::vector<PoolLocator> list_pools(const ClusterConfig& config) {
+  std::vector<PoolLocator> pools;
+  for (size_t pair_index = 0; pair_index < config.pairs.size(); ++pair_index) {
+    for (size_t pool_index = 0; pool_index < config.pairs[pair_index].pools.size(); ++pool_index) {
+      pools.push_back({&config, pair_index, pool_index});
+    }
+  }
+  return pools;
+}
+
+std::string get_watchdog_name(const ControllerConfig& controller) {
+  return controller.name + "-watchdog";
+}
+
+uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_per_shelf) {
+  // Any two shelves must be able to hold both copies of a full pool and of its metadata.
+  const uint64_t shelf_bytes = capacity_bytes + (capacity_bytes / 8);
+  return align_up(shelf_bytes / data_disks_per_shelf, kMiB) + (64 * kMiB);
+}
+
+}  // namespace pairstore

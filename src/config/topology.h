@@ -1,0 +1,25 @@
+// Values that are derived from a ClusterConfig.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "config/cluster_config.h"
+
+namespace pairstore {
+
+struct ControllerLocator {
+  std::vector<PoolLocator> pair_pools;  // Every pool of the controller's pair.
+  size_t controller_index = 0;
+};
+
+Result<ControllerLocator> find_controller(const ClusterConfig& config, std::string_view name);
+
+std::vector<PoolLocator> list_pools(const ClusterConfig& config);
+
+std::string get_watchdog_name(const ControllerConfig& controller);
+
+// Returns the size of each data disk for a pool whose configuration does not give one.
+uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_per_shelf);
+
+}  // namespace pairstore

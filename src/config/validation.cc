@@ -1,0 +1,144 @@
+#include "config/validation.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "config/topology.h"
+#include "config/units.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kMaxNameLength = 63;
+constexpr size_t kMaxDataDisksPerShelf = 8;
+constexpr uint64_t kMaxJournalRegionSize = 64 * kGiB;
+constexpr uint64_t kMaxPoolCapacity = 1024 * kTiB;
+
+bool is_safe_name(std::string_view name) {
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("-_.").contains(character);
+  };
+  return !name.empty() && name.size() <= kMaxNameLength && absl::ascii_isalnum(name.front()) &&
+         std::ranges::all_of(name, is_name_character);
+}
+
+// Keeps the first violation.
+class Validator {
+ public:
+  Status check_cluster(const ClusterConfig& config) {
+    check_settings(config.settings);
+    require(!config.pairs.empty(), "the cluster has no pair; add a [[pairs]] table");
+    for (const PairConfig& pair : config.pairs) check_pair(pair);
+    return status_;
+  }
+
+ private:
+  template <typename... Args>
+  void require(bool condition, fmt::format_string<Args...> format, Args&&... args) {
+    if (condition || !status_) return;
+    status_ = make_error(ErrorCode::kInvalidArgument, format, std::forward<Args>(args)...);
+  }
+
+  void check_settings(const Settings& settings) {
+    const Settings::Detection& detection = settings.detection;
+    for (const auto& [name, timeout] : {std::pair("peer_timeout", detection.peer_timeout),
+                                        std::pair("shelf_timeout", detection.shelf_timeout),
+                                        std::pair("host_timeout", detection.host_timeout)}) {
+      require(timeout >= 2 * detection.heartbeat_interval,
+              "detection.{} ({}) must be at least twice detection.heartbeat_interval ({})", name,
+              format_duration(timeout), format_duration(detection.heartbeat_interval));
+    }
+    require(settings.watchdog.reset_timeout >= settings.watchdog.hang_timeout,
+            "watchdog.reset_timeout ({}) must be at least watchdog.hang_timeout ({})",
+            format_duration(settings.watchdog.reset_timeout),
+            format_duration(settings.watchdog.hang_timeout));
+    require(settings.session.expiry >= detection.host_timeout,
+            "session.expiry ({}) must be at least detection.host_timeout ({})",
+            format_duration(settings.session.expiry), format_duration(detection.host_timeout));
+  }
+
+  void check_pair(const PairConfig& pair) {
+    check_name(pair.name);
+    const size_t pool_count = pair.pools.size();
+    require(pool_count >= 1 && pool_count <= kMaxPoolsPerPair,
+            "pair '{}' has {} pools; give it 1 to {} [[pairs.pools]] tables", pair.name, pool_count,
+            kMaxPoolsPerPair);
+    require(pair.journal_size_bytes >= pool_count * kMinJournalRegionSize &&
+                pair.journal_size_bytes <= pool_count * kMaxJournalRegionSize,
+            "pair '{}' has journal size {}; its {} pools need from {} to {}", pair.name,
+            format_size(pair.journal_size_bytes), pool_count,
+            format_size(pool_count * kMinJournalRegionSize),
+            format_size(pool_count * kMaxJournalRegionSize));
+    for (const ControllerConfig& controller : pair.controllers) {
+      check_node(controller, pool_count);
+      register_name(get_watchdog_name(controller));
+      register_ports(controller.link_address, pool_count, "link_address of " + controller.name);
+    }
+    for (const ShelfConfig& shelf : pair.shelves) check_node(shelf, pool_count);
+    for (const PoolConfig& pool : pair.pools) check_pool(pool);
+  }
+
+  template <typename NodeConfig>
+  void check_node(const NodeConfig& node, size_t pool_count) {
+    check_name(node.name);
+    register_ports(node.address, pool_count, "address of " + node.name);
+    const auto [entry, is_new] =
+        directory_users_.try_emplace({node.address.host, node.directory}, node.name);
+    require(is_new, "{} and {} both use directory {}; give each node its own", entry->second,
+            node.name, node.directory);
+  }
+
+  void check_pool(const PoolConfig& pool) {
+    check_name(pool.name);
+    require(pool.data_disks_per_shelf <= kMaxDataDisksPerShelf,
+            "pool '{}' has data_disks_per_shelf = {}; use 1 to {}", pool.name,
+            pool.data_disks_per_shelf, kMaxDataDisksPerShelf);
+    for (const auto& [key, size] : {std::pair("capacity", pool.capacity_bytes),
+                                    std::pair("data_disk_size", pool.data_disk_size_bytes)}) {
+      require(size >= kMiB && size <= kMaxPoolCapacity && size % kBlockSize == 0,
+              "pool '{}' has {} {}; use a multiple of 4K from 1M to {}", pool.name, key,
+              format_size(size), format_size(kMaxPoolCapacity));
+    }
+  }
+
+  void check_name(const std::string& name) {
+    require(is_safe_name(name),
+            "'{}' is not a valid name; use 1 to {} letters, digits, '-', '_' or '.', starting with "
+            "a letter or digit",
+            name, kMaxNameLength);
+    register_name(name);
+  }
+
+  void register_name(const std::string& name) {
+    require(names_.insert(name).second,
+            "the name '{}' is used twice; give every pair, node and pool its own", name);
+  }
+
+  void register_ports(const Address& first_address, size_t pool_count, const std::string& user) {
+    require(first_address.port + pool_count - 1 <= UINT16_MAX,
+            "{} needs {} consecutive ports from {}, which exceeds 65535; use a lower port", user,
+            pool_count, first_address.port);
+    for (size_t pool_index = 0; pool_index < pool_count; ++pool_index) {
+      const Address address = get_pool_address(first_address, pool_index);
+      const auto [entry, is_new] = port_users_.try_emplace(address, user);
+      require(is_new, "{} and {} overlap at {}; each needs {} consecutive ports, one per pool",
+              entry->second, user, address.to_string(), pool_count);
+    }
+  }
+
+  Status status_;
+  std::set<std::string> names_;
+  std::map<Address, std::string> port_users_;
+  std::map<std::pair<std::string, std::string>, std::string> directory_users_;  // By host and path.
+};
+
+}  // namespace
+
+Status validate_cluster_config(const ClusterConfig& config) {
+  return Validator().check_cluster(config);
+}
+
+}  // namespace pairstore
