@@ -1,0 +1,1 @@
+pairstore_add_library(uring pairstore_io PkgConfig::uring Threads::Threads)

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "uring/buffer_pool.h"
+#include "uring/file_descriptor.h"
+#include "uring/poll_policy.h"
+#include "uring/timer_queue.h"
+
+namespace pairstore {
+
+class EventSource;
+
+class EventLoop {
+ public:
+  explicit EventLoop(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
+
+  // Waits for at most max_wait, then handles ready descriptors, runs timers and flushes output.
+  void run_iteration(Duration max_wait);
+
+  Clock& get_clock() { return timers_; }
+  [[nodiscard]] TimePoint get_time() const { return timers_.get_time(); }
+  BufferPool& get_buffer_pool() { return buffer_pool_; }
+
+ private:
+  friend class EventSource;
+  static constexpr size_t kMaxEventsPerIteration = 128;
+
+  void wait_for_events(Duration max_wait);
+  // Sets ready_events_. Returns false if there are none after timeout.
+  bool collect_events(Duration timeout);
+  void flush_sources();
+
+  FileDescriptor epoll_;
+  BufferPool buffer_pool_;
+  TimerQueue timers_;
+  PollPolicy poll_policy_;
+  std::array<epoll_event, kMaxEventsPerIteration> event_storage_{};
+  // In both lists, a source that is removed replaces its entry with a null pointer.
+  std::span<epoll_event> ready_events_;
+  std::vector<EventSource*> flush_queue_;
+};
+
+// An object that the event loop calls. It may be destroyed at any time, also inside those calls.
+class EventSource {
+ public:
+  explicit EventSource(EventLoop& loop) : loop_(loop) {}
+  EventSource(const EventSource&) = delete;
+  EventSource& operator=(const EventSource&) = delete;
+  virtual ~EventSource();
+
+  virtual void handle_events(uint32_t epoll_events) = 0;
+  virtual void flush_output() {}
+
+ protected:
+  // Watches one descriptor, level-triggered. Call stop_watching() before closing it.
+  Status start_watching(int descriptor, uint32_t epoll_events);
+  void set_watched_events(uint32_t epoll_events);
+  void stop_watching();
+  // Requests one call of flush_output() at the end of the iteration. A request made during the
+  // flush phase applies to the next iteration.
+  void schedule_flush();
+
+ private:
+  friend class EventLoop;
+
+  EventLoop& loop_;
+  int watched_descriptor_ = -1;
+  uint32_t watched_events_ = 0;
+  bool is_flush_scheduled_ = false;
+};
+
+}  // namespace pairstore

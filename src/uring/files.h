@@ -1,0 +1,25 @@
+#pragma once
+
+#include "io/file_system.h"
+#include "uring/file_descriptor.h"
+
+namespace pairstore {
+
+struct LockedFile {
+  std::string path;
+  FileDescriptor descriptor;
+  uint64_t size_bytes = 0;
+};
+
+// Opens path for direct I/O with an exclusive lock. A missing or empty file gets size_if_created
+// bytes. Fails with kUnavailable if the file stays locked.
+Result<LockedFile> open_locked_file(const std::string& path, uint64_t size_if_created);
+
+// Fails if file has been removed or truncated. The kernel lets writes to such a file succeed.
+Status check_file_intact(const LockedFile& file);
+
+// Implements FileSystem::map_file().
+Result<std::unique_ptr<MappedRegion>> map_file_range(const std::string& path, uint64_t offset,
+                                                     size_t length);
+
+}  // namespace pairstore

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+
+namespace pairstore {
+
+// Decides whether an idle event loop polls or blocks. Polling saves the wake-up of a halted core,
+// but only pays while events are frequent and no other thread needs the core. The constants are
+// measured in journal/0011-event-loop.md.
+class PollPolicy {
+ public:
+  static constexpr Duration kPollWindow = std::chrono::microseconds(200);
+  static constexpr Duration kContentionThreshold = std::chrono::microseconds(500);
+  static constexpr Duration kContentionBackoff = std::chrono::milliseconds(100);
+
+  // Returns until when a loop that becomes idle at now polls.
+  [[nodiscard]] TimePoint get_poll_deadline(TimePoint now) const {
+    return credit_ >= kMinCredit && now >= backoff_end_time_ ? now + kPollWindow : now;
+  }
+
+  // The loop was idle for idle_time, until an event or else until a timer's deadline.
+  void record_wait(Duration idle_time, bool has_event) {
+    if (idle_time > kPollWindow) {
+      credit_ = std::max(credit_ - 2, 0);
+    } else if (has_event) {
+      credit_ = std::min(credit_ + 1, kMaxCredit);
+    }
+  }
+
+  // One sched_yield() between two polls lasted from start_time to end_time.
+  void record_yield(TimePoint start_time, TimePoint end_time) {
+    if (end_time - start_time > kContentionThreshold) {
+      backoff_end_time_ = end_time + kContentionBackoff;
+    }
+  }
+
+ private:
+  static constexpr int kMinCredit = 4;
+  static constexpr int kMaxCredit = 16;
+
+  int credit_ = 0;
+  TimePoint backoff_end_time_;
+};
+
+}  // namespace pairstore

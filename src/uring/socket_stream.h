@@ -1,0 +1,16 @@
+#pragma once
+
+#include "io/network.h"
+#include "uring/event_loop.h"
+#include "uring/resolver.h"
+
+namespace pairstore {
+
+std::unique_ptr<Stream> connect_socket_stream(EventLoop& loop, Resolver& resolver,
+                                              const Address& address);
+
+// socket was accepted on listen_address.
+Result<std::unique_ptr<Stream>> adopt_socket_stream(EventLoop& loop, FileDescriptor socket,
+                                                    const Address& listen_address);
+
+}  // namespace pairstore

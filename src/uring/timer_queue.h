@@ -1,0 +1,29 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "io/clock.h"
+
+namespace pairstore {
+
+class TimerQueue final : public Clock {
+ public:
+  [[nodiscard]] TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+  std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override;
+
+  // TimePoint::max() if no timer is pending.
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  // Runs the timers that were due at time, which must not be in the future, and all zero-delay
+  // ones.
+  void run_expired_timers(TimePoint time);
+
+ private:
+  class QueuedTimer;
+  // The deadline, which is the clock's origin for a zero delay, and the order of the start() calls.
+  using Key = std::pair<TimePoint, uint64_t>;
+
+  absl::btree_map<Key, QueuedTimer*> pending_timers_;
+  uint64_t start_count_ = 0;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,139 @@
+#include "uring/uring_runtime.h"
+
+#include <absl/strings/numbers.h>
+
+#include <fstream>
+
+#include "uring/files.h"
+#include "uring/socket_listener.h"
+#include "uring/socket_stream.h"
+#include "uring/uring_disk_file.h"
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kProgressInterval = std::chrono::milliseconds(25);
+constexpr Duration kMaxIdleWait = std::chrono::hours(1);
+
+// Returns the first 64 bits of the kernel's random boot UUID.
+Result<uint64_t> read_boot_id() {
+  constexpr const char* kPath = "/proc/sys/kernel/random/boot_id";
+  std::string uuid;
+  std::ifstream(kPath) >> uuid;
+  std::erase(uuid, '-');
+  uint64_t boot_id = 0;
+  if (!absl::SimpleHexAtoi(uuid.substr(0, 2 * sizeof(boot_id)), &boot_id)) {
+    return make_error(ErrorCode::kIoError, "cannot read {}; check that /proc is mounted", kPath);
+  }
+  return boot_id;
+}
+
+class LinuxRuntime final : public UringRuntime {
+ public:
+  LinuxRuntime(FileDescriptor epoll, FileDescriptor wake_event, uint64_t boot_id)
+      : loop_(std::move(epoll)),
+        callback_queue_(std::make_shared<CallbackQueue>(std::move(wake_event))),
+        callback_source_(loop_, *callback_queue_),
+        resolver_(callback_queue_),
+        boot_id_(boot_id) {}
+
+  Status watch_callback_queue() { return callback_source_.watch_queue(); }
+
+  void run() override {
+    run_until([this] { return is_stop_requested_.load(); });
+    is_stop_requested_ = false;
+    run_iteration(Duration::zero());  // For callbacks that were posted just before stop().
+  }
+
+  void run_until(const std::function<bool()>& is_done) override {
+    while (!is_done())
+      run_iteration(progress_counter_ != nullptr ? kProgressInterval : kMaxIdleWait);
+  }
+
+  void stop() override {
+    is_stop_requested_ = true;
+    callback_queue_->wake_loop();
+  }
+
+  void post(Callback<> callback) override { callback_queue_->post_callback(std::move(callback)); }
+  void set_progress_counter(std::atomic<uint64_t>* counter) override {
+    progress_counter_ = counter;
+  }
+
+  [[nodiscard]] TimePoint get_time() const override { return loop_.get_time(); }
+
+  std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override {
+    return loop_.get_clock().create_timer(std::move(on_expiry));
+  }
+
+  std::unique_ptr<Stream> connect(const Address& address) override {
+    return connect_socket_stream(loop_, resolver_, address);
+  }
+
+  Result<std::unique_ptr<Listener>> listen(const Address& address,
+                                           Callback<std::unique_ptr<Stream>> on_accept) override {
+    return listen_on_socket(loop_, address, std::move(on_accept));
+  }
+
+  Result<std::unique_ptr<DiskFile>> open_disk_file(const std::string& path,
+                                                   uint64_t size_if_created) override {
+    return open_uring_disk_file(loop_, path, size_if_created);
+  }
+
+  Result<std::unique_ptr<MappedRegion>> map_file(const std::string& path, uint64_t offset,
+                                                 size_t length) override {
+    return map_file_range(path, offset, length);
+  }
+
+  uint64_t generate_random() override {
+    uint64_t value = 0;
+    PAIRSTORE_CHECK(getentropy(&value, sizeof(value)) == 0);
+    return value;
+  }
+
+  [[nodiscard]] uint64_t get_boot_id() const override { return boot_id_; }
+
+ private:
+  class CallbackSource final : private EventSource {
+   public:
+    CallbackSource(EventLoop& loop, CallbackQueue& queue) : EventSource(loop), queue_(queue) {}
+    Status watch_queue() { return start_watching(queue_.get_descriptor(), EPOLLIN); }
+
+   private:
+    void handle_events(uint32_t /*epoll_events*/) override {
+      for (auto& callback : queue_.take_callbacks()) callback();
+    }
+
+    CallbackQueue& queue_;
+  };
+
+  void run_iteration(Duration max_wait) {
+    loop_.run_iteration(max_wait);
+    if (progress_counter_ != nullptr) progress_counter_->fetch_add(1, std::memory_order_relaxed);
+  }
+
+  EventLoop loop_;
+  std::shared_ptr<CallbackQueue> callback_queue_;  // Shared with the resolver's threads.
+  CallbackSource callback_source_;
+  Resolver resolver_;
+  uint64_t boot_id_;
+  std::atomic<bool> is_stop_requested_ = false;
+  std::atomic<uint64_t>* progress_counter_ = nullptr;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<UringRuntime>> UringRuntime::create() {
+  FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  FileDescriptor wake_event(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (!epoll.is_open() || !wake_event.is_open()) {
+    return make_error(ErrorCode::kIoError, "cannot create an event loop: {}", describe_errno());
+  }
+  const auto boot_id = read_boot_id();
+  if (!boot_id) return forward_error(boot_id);
+  auto runtime = std::make_unique<LinuxRuntime>(std::move(epoll), std::move(wake_event), *boot_id);
+  if (auto status = runtime->watch_callback_queue(); !status) return forward_error(status);
+  return runtime;
+}
+
+}  // namespace pairstore
