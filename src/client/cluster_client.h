@@ -55,6 +55,13 @@ class ClusterClient {
   Task<Status> close_sessions(Duration timeout = std::chrono::seconds(2));
 
  private:
+  class PoolSurvey;
+
+  [[nodiscard]] std::unique_ptr<PoolClient> create_control_client(const PoolLocator& pool) const;
+  Task<Status> execute_command(PoolLocator pool, proto::Command command);
+  Task<Result<PoolLocator>> choose_pool(std::string volume_name, std::string controller_name);
+  Task<Result<VolumeDescription>> confirm_unique_name(PoolLocator pool, std::string name);
+
   Runtime& runtime_;
   const ClusterConfig& cluster_;
   ClusterClientOptions options_;

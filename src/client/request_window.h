@@ -1,0 +1,108 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <list>
+#include <optional>
+
+#include "protocol/host_protocol.h"
+
+namespace pairstore {
+
+// One call of the PoolClient API, of any size.
+struct Operation {
+  HostOpcode opcode{};
+  VolumeId volume_id = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;          // 0 for a control message.
+  ByteSpan payload;             // The data of kWrite, or the control message.
+  MutableByteSpan destination;  // For kRead.
+  Bytes* reply = nullptr;       // For a control message.
+  bool needs_session = true;    // Waits until the session is open and has fenced earlier ones.
+  TimePoint deadline = TimePoint::max();
+  Callback<Status> on_complete;
+};
+
+// Splits operations into wire requests, numbers them, and bounds those that are unanswered. It does
+// no I/O and calls no callback outside run_completions().
+class RequestWindow {
+ private:
+  struct OperationState;
+  using OperationHandle = std::list<OperationState>::iterator;
+
+ public:
+  // Operations up to this size have their own budget, so they never wait for larger ones.
+  static constexpr uint64_t kMaxSmallTransferSize = 64 * kKiB;
+  // Unanswered bytes of the small operations, and again of the large ones.
+  static constexpr uint64_t kQueueBudget = 4 * kMiB;
+
+  struct Request {
+    [[nodiscard]] const Operation& get_operation() const { return *operation; }
+    [[nodiscard]] ByteSpan get_payload() const;
+    [[nodiscard]] bool is_mutating() const;
+
+    OperationHandle operation;
+    HostRequest header;  // Without first_unanswered, which changes between transmissions.
+    uint32_t send_count = 0;
+    bool is_finished = false;
+    bool needs_retry = false;
+  };
+
+  void add_operation(Operation operation);
+  void add_failed_operation(Operation operation, Error error);
+
+  // Returns a new request for the caller to send, or nullptr if there is none or no room for it.
+  Request* issue_request(ClientId client_id, bool is_session_ready);
+  // Returns nullptr if the request that reply answers is finished or unknown.
+  Request* find_request(const HostReply& reply);
+  // These two invalidate request. The second has it issued again under a new request ID.
+  void finish_request(Request& request, Status status);
+  void reissue_request(Request& request);
+  // Fails every operation whose deadline is at or before time, without waiting for its replies.
+  void abandon_operations(TimePoint time, const Error& error);
+  // Calls on_complete of the operations that had finished before the call.
+  void run_completions();
+
+  // In sequence order. Includes finished requests that follow an unfinished one.
+  std::deque<Request>& get_requests() { return requests_; }
+  [[nodiscard]] uint64_t get_first_unanswered() const { return first_unanswered_; }
+  [[nodiscard]] bool is_idle() const { return active_.empty(); }
+  [[nodiscard]] TimePoint find_earliest_deadline() const;
+
+ private:
+  struct Queue {
+    std::deque<OperationHandle> operations;  // With bytes left to issue; served round-robin.
+    uint64_t unanswered_bytes = 0;
+  };
+  enum QueueIndex : uint8_t { kSessionlessQueue, kSmallQueue, kLargeQueue, kQueueCount };
+
+  struct OperationState : Operation {
+    Queue* queue = nullptr;
+    bool is_queued = false;
+    uint64_t issued_length = 0;
+    size_t request_count = 0;  // Unfinished, in requests_ and reissues_.
+    Status status;             // The first error of any of its requests.
+  };
+
+  OperationHandle allocate_operation(Operation operation);
+  static Request split_next_request(Queue& queue);
+  Request& append_request(Request request, ClientId client_id);
+  static void remove_request(Request& request);
+  void advance_first_unanswered();
+  static void record_error(OperationHandle operation, Error error);
+  void release_operation(OperationHandle operation);
+
+  std::list<OperationState> active_;
+  std::list<OperationState> finished_;
+  std::list<OperationState> unused_;  // Recycled, so that an operation allocates nothing.
+  std::array<Queue, kQueueCount> queues_;
+  size_t next_queue_index_ = 0;
+  std::deque<Request> requests_;  // The first has the sequence number first_unanswered_.
+  std::deque<Request> reissues_;
+  uint64_t first_unanswered_ = 1;
+  // Of the last abandoned request that mutates. Nothing is issued until first_unanswered_ has
+  // passed it, so the pool refuses it once it has applied any later write.
+  uint64_t abandoned_sequence_number_ = 0;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,37 @@
+// Rules that both the client and the pool enforce.
+#pragma once
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <string_view>
+
+#include "base/error.h"
+#include "base/types.h"
+
+namespace pairstore {
+
+inline constexpr size_t kMaxVolumeNameLength = 63;
+
+inline Status validate_volume_name(std::string_view name) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);
+  };
+  if (!name.empty() && name.size() <= kMaxVolumeNameLength && absl::ascii_isalnum(name.front()) &&
+      std::ranges::all_of(name, is_allowed)) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "volume name '{}' is invalid; use 1 to {} letters, digits, '.', '_' or '-', "
+                    "starting with a letter or digit",
+                    name, kMaxVolumeNameLength);
+}
+
+inline Status validate_volume_size(uint64_t size_bytes) {
+  if (size_bytes > 0 && size_bytes % kSectorSize == 0 && size_bytes <= kMaxVolumeSize) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "volume size {} is invalid; use a positive multiple of {} bytes, at most {}T",
+                    size_bytes, kSectorSize, kMaxVolumeSize / kTiB);
+}
+
+}  // namespace pairstore
