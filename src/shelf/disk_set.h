@@ -1,0 +1,56 @@
+#pragma once
+
+#include "config/cluster_config.h"
+#include "protocol/shelf_protocol.h"
+#include "shelf/shelf_disk.h"
+
+namespace pairstore {
+
+// One pool's disks in one shelf, with their reservation and the mailbox record. At most one of the
+// methods that return a Task may be running.
+class DiskSet {
+ public:
+  explicit DiskSet(Runtime& runtime);
+
+  // Fails if another process holds a disk file, or if no disk file can be opened.
+  Status open_disks(const PoolLocator& pool, size_t shelf_index);
+
+  // Loads what is not loaded yet and undoes a failed write to the mailbox disk. On success the
+  // reservation and the record in memory are the durable ones, which the next three methods
+  // require.
+  Task<Status> recover_state();
+  // Without the session token.
+  [[nodiscard]] proto::ShelfState get_state() const;
+  // Implements ShelfOpcode::kReserve.
+  Task<Result<proto::ShelfState>> reserve_disks(proto::Reservation reservation);
+  Task<Status> write_mailbox(std::string record);
+
+  // The fence. Call it immediately before request's I/O starts.
+  [[nodiscard]] Status check_session(const ShelfRequest& request) const;
+  Status record_heartbeat();
+  // An error if any disk is stalled.
+  [[nodiscard]] Status check_progress() const;
+  // Returns the log disk or a data disk, if it is working.
+  Result<ShelfDisk*> find_disk(size_t disk_index);
+
+  [[nodiscard]] Epoch get_reserved_epoch() const { return reservation_.epoch(); }
+
+ private:
+  [[nodiscard]] ShelfDisk& get_mailbox_disk() const { return *disks_[kMailboxDiskIndex]; }
+  [[nodiscard]] Status get_mailbox_status() const;
+  [[nodiscard]] Status check_new_reservation(const proto::Reservation& reservation) const;
+  [[nodiscard]] std::unexpected<Error> make_conflict_error(Epoch requested_epoch) const;
+  Task<> load_labels();
+  Task<Status> load_record();
+
+  Runtime& runtime_;
+  std::vector<std::unique_ptr<ShelfDisk>> disks_;
+  proto::Reservation reservation_;
+  std::optional<uint64_t> session_token_;  // Empty until a reserve has completed.
+  uint64_t heartbeat_count_ = 0;
+  SlotPair record_slots_;
+  std::optional<std::string> record_;  // Empty until it is loaded.
+  Status record_status_;               // Of the last load or write of the record.
+};
+
+}  // namespace pairstore
