@@ -1,0 +1,1 @@
+pairstore_add_library(load pairstore_client pairstore_uring)

@@ -1,0 +1,28 @@
+// Self-describing, incompressible sector contents.
+//
+// A sector is 64 words. Word 0 is a hash of the pattern's version and of the label, and seeds the
+// pseudorandom stream that fills the other words. The label is XORed into words 1 to 3.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/bytes.h"
+
+namespace pairstore {
+
+struct SectorLabel {
+  uint64_t volume_key = 0;  // Random for each volume in each run.
+  uint64_t sector = 0;
+  uint64_t value = 0;  // Identifies the write. Never 0.
+
+  bool operator==(const SectorLabel&) const = default;
+};
+
+// Fills data, a whole number of sectors, with first_label and the following sector numbers.
+void fill_sectors(SectorLabel first_label, MutableByteSpan data);
+
+// Returns nullopt unless every byte of sector_data is as fill_sectors() wrote it.
+std::optional<SectorLabel> decode_sector(ByteSpan sector_data);
+
+}  // namespace pairstore

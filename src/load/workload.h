@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/types.h"
+
+namespace pairstore {
+
+// The parameters of one run of the load generator. docs/benchmarks.md describes them.
+struct Workload {
+  std::vector<std::string> volume_names;  // Empty selects scratch volumes.
+  uint32_t scratch_volumes_per_pool = 1;
+  uint64_t size_bytes = 0;  // The range used in each volume. 0 selects a default.
+  bool may_overwrite = false;
+  bool skips_prefill = false;
+
+  Duration duration = std::chrono::seconds(10);
+  double requests_per_second = 0;  // Of all hosts together. 0 selects a closed loop.
+  double burst_factor = 1;
+  uint32_t queue_depth = 0;  // Per host. 0 selects a default.
+  uint32_t host_count = 0;    // 0 selects a default.
+  uint32_t thread_count = 0;  // 0 selects a default.
+
+  uint64_t block_size = kBlockSize;
+  double read_fraction = 0;
+  bool is_sequential = false;
+  bool is_skewed = false;
+
+  Duration timeout = std::chrono::seconds(30);
+  Duration timeline_interval{};  // 0 disables the timeline.
+  std::string history_path;      // Not empty in shared mode.
+
+  [[nodiscard]] bool is_open_loop() const { return requests_per_second > 0; }
+  [[nodiscard]] bool is_shared() const { return !history_path.empty(); }
+};
+
+// Checks the sizes and durations, which the command line does not bound.
+Status validate_workload(const Workload& workload);
+
+// Returns workload with its default counts filled in, or an error if it does not fit volumes with
+// these range sizes. Host i uses volume i modulo the number of volumes.
+Result<Workload> resolve_workload(Workload workload, std::span<const uint64_t> range_sizes,
+                                  uint32_t core_count);
+
+}  // namespace pairstore

@@ -1,0 +1,1 @@
+pairstore_add_test(load pairstore_load pairstore_linearizability)
