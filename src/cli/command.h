@@ -31,6 +31,8 @@ class Option {
   Option& set_required();
   Option& set_range(double minimum, double maximum);
   Option& set_choices(const std::vector<std::string>& choices);
+  // Whether the command line contains this option. For use in an action.
+  [[nodiscard]] bool is_given() const;
 
  private:
   CLI::Option* option_;

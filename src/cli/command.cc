@@ -1,0 +1,202 @@
+#include "cli/command.h"
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <cmath>
+
+#include "config/config_file.h"
+#include "config/units.h"
+
+namespace pairstore {
+
+struct Command::Invocation {
+  Action action;
+  std::string config_path;
+};
+
+namespace {
+
+constexpr int kExitFailure = 1;
+constexpr int kExitUsage = 2;
+
+template <typename T>
+CLI::Option* add_parsed_option(CLI::App& app, const std::string& name, T& value,
+                               Result<T> (*parse_value)(std::string_view),
+                               const std::string& description) {
+  const auto assign = [name, &value, parse_value](const std::string& text) {
+    const Result<T> parsed = parse_value(text);
+    if (!parsed) throw CLI::ValidationError(name, parsed.error().message);
+    value = *parsed;
+  };
+  return app.add_option_function<std::string>(name, assign, description);
+}
+
+// CLI11 would read "010" as octal and wrap "-1" around.
+template <typename T>
+Result<T> parse_number(std::string_view text) {
+  T number{};
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error == std::errc() && end == text.end() && std::isfinite(number)) return number;
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is not a valid {}", text,
+                    std::is_integral_v<T> ? "non-negative integer" : "number");
+}
+
+void add_config_option(CLI::App& app, std::string& config_path) {
+  app.add_option("--config", config_path, "Cluster file (default: $PAIRSTORE_CONFIG)")
+      ->type_name("FILE");
+}
+
+int report_usage_error(const CLI::App& root, const CLI::ParseError& error) {
+  const CLI::App* command = &root;
+  std::string command_path = root.get_name();
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    command_path += " " + command->get_name();
+  }
+  // CLI11 reports a missing subcommand or option before the misspelled argument that caused it.
+  const std::vector<std::string> unexpected = root.remaining(/*recurse=*/true);
+  const std::string message =
+      unexpected.empty() ? error.what() : fmt::format("unexpected argument '{}'", unexpected[0]);
+  fmt::print(stderr, "pairstore: {}\nRun `{} --help` for usage.\n", message, command_path);
+  return kExitUsage;
+}
+
+Status run_action(const Command::Action& action) {
+  try {
+    Status status = action();
+    if (!status || std::fflush(stdout) == 0) return status;
+    return make_error(ErrorCode::kIoError, "cannot write to standard output: {}",
+                      std::generic_category().message(errno));
+  } catch (const std::system_error& error) {  // From std::filesystem and fmt::print.
+    return make_error(ErrorCode::kIoError, "{}", error.what());
+  }
+}
+
+}  // namespace
+
+Option& Option::set_required() {
+  option_->required()->default_str("");
+  return *this;
+}
+
+Option& Option::set_range(double minimum, double maximum) {
+  const std::string range = fmt::format("from {} to {}", minimum, maximum);
+  const auto check_range = [=](const std::string& text) {
+    const Result<double> number = parse_number<double>(text);
+    const bool is_valid = number && *number >= minimum && *number <= maximum;
+    return is_valid ? "" : fmt::format("'{}' is not a number {}", text, range);
+  };
+  option_->check(check_range);
+  return *this;
+}
+
+Option& Option::set_choices(const std::vector<std::string>& choices) {
+  option_->transform(CLI::IsMember(choices, CLI::ignore_case));
+  return *this;
+}
+
+bool Option::is_given() const { return option_->count() > 0; }
+
+Command Command::add_subcommand(const std::string& name, const std::string& description) {
+  CLI::App* subcommand = app_->require_subcommand(1)->add_subcommand(name, description);
+  return {*subcommand, *invocation_};
+}
+
+template <typename T>
+Option Command::add_option(const std::string& name, T& value, const std::string& description) {
+  if constexpr (std::is_arithmetic_v<T>) {
+    return Option(*add_parsed_option(*app_, name, value, parse_number<T>, description)
+                       ->type_name("NUMBER")
+                       ->default_str(fmt::format("{}", value)));
+  } else {
+    CLI::Option* option = app_->add_option(name, value, description);
+    return Option(value.empty() ? *option : *option->capture_default_str());
+  }
+}
+
+template Option Command::add_option(const std::string&, std::string&, const std::string&);
+template Option Command::add_option(const std::string&, std::vector<std::string>&,
+                                    const std::string&);
+template Option Command::add_option(const std::string&, uint32_t&, const std::string&);
+template Option Command::add_option(const std::string&, uint64_t&, const std::string&);
+template Option Command::add_option(const std::string&, double&, const std::string&);
+
+Option Command::add_size_option(const std::string& name, uint64_t& size_bytes,
+                                const std::string& description) {
+  return Option(*add_parsed_option(*app_, name, size_bytes, parse_size, description)
+                     ->type_name("SIZE")
+                     ->default_str(format_size(size_bytes)));
+}
+
+Option Command::add_duration_option(const std::string& name, Duration& duration,
+                                    const std::string& description) {
+  return Option(*add_parsed_option(*app_, name, duration, parse_duration, description)
+                     ->type_name("DURATION")
+                     ->default_str(format_duration(duration)));
+}
+
+Option Command::add_repeated_option(const std::string& name, const std::string& value_name,
+                                    std::function<Status(const std::string&)> parse_value,
+                                    const std::string& description) {
+  const auto parse_all = [name, parse_value = std::move(parse_value)](const CLI::results_t& texts) {
+    for (const std::string& text : texts) {
+      const Status parsed = parse_value(text);
+      if (!parsed) throw CLI::ValidationError(name, parsed.error().message);
+    }
+    return true;
+  };
+  return Option(*app_->add_option(name, CLI::callback_t(parse_all), description)
+                     ->type_name(value_name)
+                     ->take_all());
+}
+
+void Command::add_flag(const std::string& name, bool& value, const std::string& description) {
+  app_->add_flag(name, value, description);
+}
+
+void Command::add_json_flag(bool& is_json) { add_flag("--json", is_json, "Print JSON"); }
+
+void Command::set_action(Action action) {
+  app_->callback(
+      [invocation = invocation_, action = std::move(action)] { invocation->action = action; });
+}
+
+void Command::set_cluster_action(ClusterAction action) {
+  add_config_option(*app_, invocation_->config_path);
+  app_->callback([invocation = invocation_, action = std::move(action)] {
+    if (invocation->config_path.empty()) {
+      throw CLI::ValidationError("no cluster file; pass --config FILE or set PAIRSTORE_CONFIG");
+    }
+    invocation->action = [invocation, action]() -> Status {
+      const Result<ClusterConfig> config = load_cluster_config(invocation->config_path);
+      return config ? action(*config) : forward_error(config);
+    };
+  });
+}
+
+int run_command_line(std::span<const AddCommandFunction> commands, int argc,
+                     const char* const* argv) {
+  CLI::App app("Block storage on high-availability controller pairs", "pairstore");
+  app.set_version_flag("--version", "pairstore " PAIRSTORE_VERSION);
+  app.get_formatter()->column_width(36);
+  Command::Invocation invocation;
+  if (const char* path = std::getenv("PAIRSTORE_CONFIG")) invocation.config_path = path;
+  add_config_option(app, invocation.config_path);
+  Command root(app, invocation);
+  for (const AddCommandFunction add_command : commands) add_command(root);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& help_or_version) {
+    return app.exit(help_or_version);
+  } catch (const CLI::ParseError& error) {
+    return report_usage_error(app, error);
+  }
+  const Status status = run_action(invocation.action);
+  if (status) return 0;
+  std::ignore = std::fflush(stdout);
+  fmt::print(stderr, "pairstore: {}\n", status.error().message);
+  return kExitFailure;
+}
+
+}  // namespace pairstore

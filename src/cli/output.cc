@@ -1,0 +1,34 @@
+#include "cli/output.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+namespace pairstore {
+
+void print_table(const Table& table) {
+  std::vector<size_t> widths;
+  for (const auto& row : table) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  for (const auto& row : table) {
+    std::string line;
+    for (size_t column = 0; column < row.size(); ++column) {
+      line += fmt::format("{:{}}  ", row[column], widths[column]);
+    }
+    absl::StripTrailingAsciiWhitespace(&line);
+    fmt::print("{}\n", line);
+  }
+}
+
+void print_json(const Json& value) {
+  fmt::print("{}\n", value.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace));
+}
+
+void print_notice(const std::string& message) { fmt::print(stderr, "{}\n", message); }
+
+}  // namespace pairstore
