@@ -43,6 +43,18 @@ struct Settings {
     Duration interval = std::chrono::seconds(1);
   } checkpoint;
 
+  struct Rebuild {
+    // Limit on the data per second and pool whose redundancy is restored in place.
+    uint64_t bytes_per_second = 400 * kMiB;
+  } rebuild;
+
+  struct Scrub {
+    // Limit on the data per second and pool that is verified against its checksums and parity.
+    uint64_t bytes_per_second = 32 * kMiB;
+    // Time from the end of a scrub, or from a takeover, to the start of the next scrub.
+    Duration interval = std::chrono::hours(1);
+  } scrub;
+
   struct Session {
     // Silence after which a client's entry is removed from the duplicate table.
     Duration expiry = std::chrono::hours(1);

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "store/disk_manager.h"
 #include "store/store.h"
 
 namespace pairstore {
@@ -54,10 +55,28 @@ struct StripeSummary {
   uint32_t next_offset = 0;         // Of the next stripe, or the written block count.
 };
 
+// A segment has as many parity columns as it has columns on one shelf: 2+1, 4+2 or 6+3.
+inline constexpr size_t kMaxColumnsPerShelf = 3;
+inline constexpr size_t kMaxColumnCount = kShelfCount * kMaxColumnsPerShelf;
+
+// One extent of one disk. Block i of the extent belongs to row i of the segment.
+struct SegmentColumn {
+  uint16_t disk_index;
+  uint16_t extent_index;
+  uint32_t valid_row_count;  // Later rows are missing until they are rebuilt.
+};
+
 // All that is stored about a segment. The caller saves it with each checkpoint.
 struct SegmentDescriptor {
-  std::array<std::byte, 48> opaque;
+  uint64_t nonce;  // Random, and repeated in every stripe header.
+  uint32_t row_count;
+  // Columns on disks that were invalidated in a later generation have no valid rows.
+  uint32_t disk_generation;
+  uint32_t data_column_count;
+  uint32_t column_count;
+  std::array<SegmentColumn, kMaxColumnCount> columns;  // Data columns, then parity columns.
 };
+static_assert(FixedLayout<SegmentDescriptor> && sizeof(SegmentDescriptor) == 96);
 
 // The widths differ only while disks are unavailable.
 enum class SegmentWidth : uint8_t {
@@ -78,10 +97,8 @@ struct SegmentState {
 // that were flushed are never written again, except with identical contents by a repair.
 //
 // Can be destroyed between any two events, after the tasks that it returned.
-class SegmentArray {
+class SegmentArray : public DiskManager {
  public:
-  virtual ~SegmentArray() = default;
-
   // Persistence. None of these performs I/O.
 
   // Returns the state that belongs to no segment. It is part of the store's root.
@@ -110,9 +127,9 @@ class SegmentArray {
   virtual void finish_stripe(SegmentId segment_id) = 0;
   // Waits until the appended bytes that are not yet written are below a limit.
   virtual Task<> wait_for_write_capacity() = 0;
-  // Finishes all stripes and makes them durable. Fails if a write or sync has failed since
-  // begin_checkpoint(). Then the blocks appended since are lost, their segments accept no more
-  // appends, and the caller starts again at begin_checkpoint(). No write is outstanding afterwards.
+  // Finishes all stripes and makes them durable. Fails if a write or sync has failed or stalled
+  // since begin_checkpoint(). Then the blocks appended since are lost, their segments accept no
+  // more appends, and the caller starts again at begin_checkpoint().
   virtual Task<Status> flush() = 0;
   virtual void confirm_checkpoint() = 0;
   // Frees the segment's space for immediate reuse. The caller has no I/O outstanding on it.

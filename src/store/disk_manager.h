@@ -1,0 +1,24 @@
+#pragma once
+
+#include "store/disk_array.h"
+
+namespace pairstore {
+namespace proto {
+class RedundancyStatus;
+}
+
+// What an operator can see of a pool's data disks and do to them. A change takes effect at once,
+// and is durable after the next checkpoint, which it requests.
+class DiskManager {
+ public:
+  virtual ~DiskManager() = default;
+
+  [[nodiscard]] virtual proto::RedundancyStatus get_redundancy_status() const = 0;
+  // Stops writing to the disk until it is replaced, and reads it only as a last resort. Refused if
+  // the pool could not read all of its data, or could not write, without it.
+  virtual Status fail_disk(DiskAddress disk) = 0;
+  // Starts a scrub from the beginning.
+  virtual void start_scrub() = 0;
+};
+
+}  // namespace pairstore

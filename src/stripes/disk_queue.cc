@@ -1,0 +1,123 @@
+#include "stripes/disk_queue.h"
+
+#include "base/test_hooks.h"
+
+namespace pairstore::stripes {
+namespace {
+
+constexpr size_t kMaxOutstandingReadBytes = 2 * kMiB;
+constexpr uint64_t kLagTickCount = 4;
+
+}  // namespace
+
+DiskQueue::DiskQueue(Clock& clock, DiskArray& disks, DiskAddress address, Callback<> on_tick)
+    : disks_(disks),
+      address_(address),
+      on_tick_(std::move(on_tick)),
+      tick_timer_(clock.create_timer([this] { handle_tick(); })) {}
+
+void DiskQueue::read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete) {
+  queued_reads_.push_back({offset, length, std::move(on_complete)});
+  start_queued_reads();
+}
+
+void DiskQueue::start_queued_reads() {
+  while (!queued_reads_.empty() && outstanding_read_bytes_ < kMaxOutstandingReadBytes) {
+    start_read(std::move(queued_reads_.front()));
+    queued_reads_.pop_front();
+  }
+}
+
+void DiskQueue::start_read(QueuedRead read) {
+  record_start();
+  outstanding_read_bytes_ += read.length;
+  ++read_counts_by_start_tick_[tick_count_];
+  disks_.read(address_, read.offset, read.length,
+              [this, start_tick = tick_count_, length = read.length,
+               on_complete = std::move(read.on_complete)](Result<ByteSpan> result) mutable {
+                record_completion();
+                outstanding_read_bytes_ -= length;
+                const auto entry = read_counts_by_start_tick_.find(start_tick);
+                if (--entry->second == 0) read_counts_by_start_tick_.erase(entry);
+                start_queued_reads();
+                on_complete(std::move(result));
+              });
+}
+
+void DiskQueue::write(uint64_t offset, ByteSpan data, Durability durability,
+                      Callback<Status> on_complete) {
+  if (queued_writes_.empty() && !overlaps_outstanding_write(offset, data.size())) {
+    start_write(offset, data, durability, std::move(on_complete));
+  } else {
+    record_probe("stripes.write_waits_for_overlapping_write");
+    queued_writes_.push_back({offset, copy_bytes(data), durability, std::move(on_complete)});
+  }
+}
+
+void DiskQueue::start_queued_writes() {
+  while (!queued_writes_.empty()) {
+    QueuedWrite& write = queued_writes_.front();
+    if (overlaps_outstanding_write(write.offset, write.data.size())) return;
+    start_write(write.offset, write.data, write.durability, std::move(write.on_complete));
+    queued_writes_.pop_front();
+  }
+}
+
+void DiskQueue::start_write(uint64_t offset, ByteSpan data, Durability durability,
+                            Callback<Status> on_complete) {
+  record_start();
+  const uint64_t end_offset = offset + data.size();
+  write_offsets_by_end_.emplace(end_offset, offset);
+  disks_.write(address_, offset, std::span(&data, 1), durability,
+               [this, end_offset, on_complete = std::move(on_complete)](Status status) mutable {
+                 record_completion();
+                 if (!status) record_failure();
+                 write_offsets_by_end_.erase(end_offset);
+                 start_queued_writes();
+                 on_complete(std::move(status));
+               });
+}
+
+bool DiskQueue::overlaps_outstanding_write(uint64_t offset, size_t length) const {
+  const auto next = write_offsets_by_end_.upper_bound(offset);
+  return next != write_offsets_by_end_.end() && next->second < offset + length;
+}
+
+void DiskQueue::sync(Callback<Status> on_complete) {
+  record_start();
+  disks_.sync(address_, [this, on_complete = std::move(on_complete)](Status status) mutable {
+    record_completion();
+    if (!status) record_failure();
+    on_complete(std::move(status));
+  });
+}
+
+void DiskQueue::send_probe() {
+  if (outstanding_read_bytes_ == 0) read(0, kBlockSize, [](const Result<ByteSpan>&) {});
+}
+
+bool DiskQueue::is_lagging() const {
+  return !read_counts_by_start_tick_.empty() &&
+         tick_count_ - read_counts_by_start_tick_.begin()->first >= kLagTickCount;
+}
+
+void DiskQueue::record_start() {
+  ++operation_count_;
+  if (!tick_timer_->is_pending()) tick_timer_->start(kTickInterval);
+}
+
+void DiskQueue::record_completion() {
+  --operation_count_;
+  silent_tick_count_ = 0;
+}
+
+void DiskQueue::handle_tick() {
+  if (operation_count_ > 0) {
+    ++tick_count_;
+    ++silent_tick_count_;
+    tick_timer_->start(kTickInterval);
+  }
+  on_tick_();
+}
+
+}  // namespace pairstore::stripes

@@ -1,0 +1,145 @@
+#include "stripes/disk_set.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace pairstore::stripes {
+namespace {
+
+constexpr uint64_t kProbeTickCount = 2;
+constexpr uint64_t kMinStallTickCount = 6;
+
+// A stall makes the checkpoint start again, which costs more than waiting out a short one. So a
+// stall that ends within kMaxStallTickCount raises the disk's threshold for kFalseAlarmPeriod.
+constexpr uint64_t kMaxStallTickCount = 80;
+constexpr Duration kFalseAlarmPeriod = std::chrono::minutes(10);
+
+}  // namespace
+
+void DiskSet::restore_records(std::span<const DiskRecord> records, size_t columns_per_shelf) {
+  columns_per_shelf_ = columns_per_shelf;
+  const size_t configured_count = environment_.pool.get_pool().data_disks_per_shelf * kShelfCount;
+  while (disks_.size() < std::max(records.size(), configured_count)) add_slot();
+  for (size_t disk_index = 0; disk_index < records.size(); ++disk_index) {
+    disks_[disk_index]->record = records[disk_index];
+    generation_ = std::max(generation_, records[disk_index].invalidation_generation);
+  }
+}
+
+void DiskSet::add_slot() {
+  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    const size_t disk_index = disks_.size();
+    PAIRSTORE_CHECK(disk_index < kMaxDiskCount);
+    disks_.emplace_back(
+        new Disk{.queue = {environment_.runtime, environment_.disks, get_disk_address(disk_index),
+                           [this, disk_index] { handle_tick(disk_index); }}});
+  }
+}
+
+bool DiskSet::is_next_slot_occupied() const {
+  const size_t end_index = std::min(disks_.size() + kShelfCount, kMaxDiskCount);
+  for (size_t disk_index = disks_.size(); disk_index < end_index; ++disk_index) {
+    if (environment_.disks.get_disk_state(get_disk_address(disk_index)).is_available) return true;
+  }
+  return false;
+}
+
+void DiskSet::refresh_states() {
+  while (is_next_slot_occupied()) add_slot();
+  for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) refresh_state(disk_index);
+}
+
+void DiskSet::refresh_state(size_t disk_index) {
+  Disk& disk = *disks_[disk_index];
+  const DiskState previous =
+      std::exchange(disk.state, environment_.disks.get_disk_state(get_disk_address(disk_index)));
+  if (!disk.state.is_available) {
+    if (previous.is_available) disk.queue.record_failure();
+    disk.is_stalled = false;
+    return;
+  }
+  const bool is_replaced = disk.state.disk_id != disk.record.disk_id;
+  const bool is_rolled_back =
+      disk.state.has_lost_writes && !(previous.is_available && previous.has_lost_writes);
+  if (!is_replaced && !is_rolled_back) return;
+  if (disk.record.disk_id != 0) {
+    record_probe(is_replaced ? "stripes.disk_replaced" : "stripes.disk_rolled_back");
+    environment_.logger.log_warning("disk {} {}; its contents will be rebuilt",
+                                    get_disk_name(disk_index),
+                                    is_replaced ? "was replaced" : "may have lost writes");
+  }
+  if (is_replaced) disk.record = {.disk_id = disk.state.disk_id};
+  disk.record.invalidation_generation = ++generation_;
+  disk.queue.record_failure();
+}
+
+std::string DiskSet::get_disk_name(size_t disk_index) const {
+  const DiskAddress address = get_disk_address(disk_index);
+  return fmt::format("{}/{}-data{}", environment_.pool.get_pair().shelves[address.shelf_index].name,
+                     environment_.pool.get_pool().name, address.slot_index);
+}
+
+DiskMask DiskSet::get_usable_disks() const {
+  DiskMask usable_disks;
+  for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
+    usable_disks[disk_index] = disks_[disk_index]->is_usable();
+  }
+  return usable_disks;
+}
+
+bool DiskSet::has_write_quorum(const DiskMask& disks) const {
+  std::array<size_t, kShelfCount> shelf_column_counts{};
+  size_t column_count = 0;
+  for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
+    if (disks[disk_index] && shelf_column_counts[disk_index % kShelfCount]++ < columns_per_shelf_) {
+      ++column_count;
+    }
+  }
+  return column_count >= kShelfMajority * columns_per_shelf_;
+}
+
+void DiskSet::handle_tick(size_t disk_index) {
+  Disk& disk = *disks_[disk_index];
+  const uint64_t silent_tick_count = disk.queue.get_silent_tick_count();
+  if (disk.is_stalled && silent_tick_count < kProbeTickCount) {
+    record_probe("stripes.stalled_disk_answers");
+    disk.is_stalled = false;
+    on_stall_change_();
+  } else if (disk.is_stalled) {
+    disk.last_stall_tick_count = silent_tick_count;
+    disk.last_stall_time = environment_.runtime.get_time();
+  } else if (silent_tick_count >= kProbeTickCount && disk.is_usable()) {
+    const size_t shelf_index = get_disk_address(disk_index).shelf_index;
+    for (size_t index = shelf_index; index < disks_.size(); index += kShelfCount) {
+      if (disks_[index]->is_usable()) disks_[index]->queue.send_probe();
+    }
+    if (silent_tick_count >= get_stall_threshold(disk)) mark_silent_disks_stalled(shelf_index);
+  }
+}
+
+uint64_t DiskSet::get_stall_threshold(const Disk& disk) const {
+  const bool had_false_alarm =
+      disk.last_stall_tick_count < kMaxStallTickCount &&
+      environment_.runtime.get_time() - disk.last_stall_time < kFalseAlarmPeriod;
+  return std::clamp(had_false_alarm ? 2 * disk.last_stall_tick_count : 0, kMinStallTickCount,
+                    kMaxStallTickCount);
+}
+
+void DiskSet::mark_silent_disks_stalled(size_t shelf_index) {
+  DiskMask silent_disks;
+  for (size_t index = 0; index < disks_.size(); ++index) {
+    silent_disks[index] = disks_[index]->queue.get_silent_tick_count() >= kProbeTickCount;
+  }
+  if (!has_write_quorum(get_usable_disks() & ~silent_disks)) return;
+  record_probe("stripes.disk_stalled");
+  for (size_t index = shelf_index; index < disks_.size(); index += kShelfCount) {
+    if (!silent_disks[index] || !disks_[index]->is_usable()) continue;
+    disks_[index]->is_stalled = true;
+    environment_.logger.log_warning("disk {} does not answer; continuing without it",
+                                    get_disk_name(index));
+  }
+  on_stall_change_();
+}
+
+}  // namespace pairstore::stripes

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "io/condition.h"
+#include "stripes/stripe_buffer.h"
+
+namespace pairstore::stripes {
+
+// The write path. The methods have the contracts of those of SegmentArray.
+//
+// An attempt is everything from one flush() to the next. It succeeds only if every column that it
+// set out to write is durable, so a committed stripe never has less redundancy than was planned.
+class StripeWriter {
+ public:
+  StripeWriter(Clock& clock, const DiskSet& disks);
+
+  Task<> begin_checkpoint();
+  size_t append_blocks(const SegmentPointer& segment, std::span<const BlockAppend> blocks,
+                       std::vector<BlockPointer>& pointers);
+  void finish_stripe(SegmentId segment_id);
+  Task<> wait_for_write_capacity();
+  Task<Status> flush();
+  void handle_disk_change();
+
+ private:
+  struct Attempt {
+    std::map<SegmentId, SegmentPointer> segments;
+    std::map<size_t, uint64_t> initial_failure_counts;  // Of the disks written, by disk index.
+    uint64_t pending_bytes = 0;  // Of finished stripes, not yet acknowledged.
+    size_t pending_sync_count = 0;
+    Status status;
+  };
+
+  // Returns null if the segment is full.
+  StripeBuffer* get_open_stripe(const SegmentPointer& segment);
+  void add_to_attempt(const SegmentPointer& segment);
+  void send_finished_stripes();
+  // Returns the bytes sent.
+  size_t send_column(const StripeBuffer& stripe, size_t column);
+  void record_result(Attempt& attempt, const Status& status);
+  void check_written_disks();
+  Task<> wait_for_completions(uint64_t max_pending_bytes);
+
+  Clock& clock_;
+  const DiskSet& disks_;
+  Condition progress_;
+  // Callbacks keep a failed attempt alive.
+  std::shared_ptr<Attempt> attempt_ = std::make_shared<Attempt>();
+  // The disks that were usable when the previous attempt failed. Empty if it succeeded.
+  DiskMask disks_of_failed_attempt_;
+  std::map<SegmentId, std::unique_ptr<StripeBuffer>> open_stripes_;
+  std::deque<std::unique_ptr<StripeBuffer>> finished_stripes_;
+  size_t next_column_ = 0;  // Of the first finished stripe.
+  std::vector<std::unique_ptr<StripeBuffer>> free_buffers_;
+  std::unique_ptr<Timer> send_timer_;
+};
+
+}  // namespace pairstore::stripes
