@@ -9,6 +9,7 @@
 #include "config/cluster_config.h"
 #include "io/runtime.h"
 #include "store/disk_array.h"
+#include "store/disk_manager.h"
 
 namespace pairstore {
 
@@ -90,6 +91,9 @@ class Store {
   [[nodiscard]] virtual uint64_t get_allocation_bound(BlockRange range) const = 0;
   [[nodiscard]] virtual StoreUsage get_usage() const = 0;
   [[nodiscard]] virtual uint64_t get_volume_used_bytes(VolumeId volume_id) const = 0;
+
+  // Returns null if the store offers no disk management.
+  virtual DiskManager* get_disk_manager() { return nullptr; }
 };
 
 struct StoreEnvironment {
