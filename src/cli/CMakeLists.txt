@@ -1,5 +1,11 @@
 pairstore_add_library(cli
-  pairstore_config
+  pairstore_admin
+  pairstore_client
+  pairstore_dev
   CLI11::CLI11
   nlohmann_json::nlohmann_json)
-target_compile_definitions(pairstore_cli PRIVATE PAIRSTORE_VERSION="${PROJECT_VERSION}")
+set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
+                            PAIRSTORE_VERSION="${PROJECT_VERSION}")
+
+add_executable(pairstore main/main.cc)
+target_link_libraries(pairstore PRIVATE pairstore_cli)

@@ -6,6 +6,7 @@
 
 #include "config/config_file.h"
 #include "config/units.h"
+#include "uring/uring_runtime.h"
 
 namespace pairstore {
 
@@ -171,6 +172,13 @@ void Command::set_cluster_action(ClusterAction action) {
       const Result<ClusterConfig> config = load_cluster_config(invocation->config_path);
       return config ? action(*config) : forward_error(config);
     };
+  });
+}
+
+void Command::set_cluster_task(ClusterTask start_task) {
+  set_cluster_action([start_task = std::move(start_task)](const ClusterConfig& config) -> Status {
+    const auto runtime = UringRuntime::create();
+    return runtime ? (*runtime)->run_task(start_task(**runtime, config)) : forward_error(runtime);
   });
 }
 

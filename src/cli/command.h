@@ -14,7 +14,9 @@
 #include <string>
 #include <vector>
 
+#include "base/task.h"
 #include "config/cluster_config.h"
+#include "io/runtime.h"
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;
@@ -45,6 +47,7 @@ class Command {
   // An action's error is printed to standard error and gives exit status 1.
   using Action = std::function<Status()>;
   using ClusterAction = std::function<Status(const ClusterConfig&)>;
+  using ClusterTask = std::function<Task<Status>(Runtime&, const ClusterConfig&)>;
   struct Invocation;
 
   Command(CLI::App& app, Invocation& invocation) : app_(&app), invocation_(&invocation) {}
@@ -68,6 +71,8 @@ class Command {
   void set_action(Action action);
   // Also adds --config and PAIRSTORE_CONFIG, and loads that file before it calls action.
   void set_cluster_action(ClusterAction action);
+  // The same for a coroutine, which runs on a new event loop.
+  void set_cluster_task(ClusterTask start_task);
 
  private:
   CLI::App* app_;

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <span>
 
 namespace pairstore {
 
@@ -30,5 +31,12 @@ void print_json(const Json& value) {
 }
 
 void print_notice(const std::string& message) { fmt::print(stderr, "{}\n", message); }
+
+Status combine_errors(const std::vector<Error>& errors) {
+  if (errors.empty()) return {};
+  Error combined = errors.front();
+  for (const Error& error : std::span(errors).subspan(1)) combined.message += "\n" + error.message;
+  return std::unexpected(combined);
+}
 
 }  // namespace pairstore

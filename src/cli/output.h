@@ -4,6 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "base/error.h"
+
 namespace pairstore {
 
 using Json = nlohmann::ordered_json;
@@ -15,5 +17,8 @@ void print_json(const Json& value);
 
 // Prints a progress or warning line to standard error.
 void print_notice(const std::string& message);
+
+// Returns success if errors is empty, and otherwise one error with a line for each.
+Status combine_errors(const std::vector<Error>& errors);
 
 }  // namespace pairstore

@@ -1,0 +1,1 @@
+pairstore_add_library(admin pairstore_ha)

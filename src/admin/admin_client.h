@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/task.h"
+#include "config/cluster_config.h"
+#include "io/runtime.h"
+#include "protocol/admin.pb.h"
+
+namespace pairstore {
+
+// Sends request to one pool of one controller on a new connection. A reply with an error code is
+// returned as that error.
+Task<Result<proto::AdminReply>> send_admin_request(Runtime& runtime, PoolLocator pool,
+                                                   size_t controller_index,
+                                                   proto::AdminRequest request, Duration timeout);
+
+}  // namespace pairstore

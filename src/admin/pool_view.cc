@@ -1,0 +1,116 @@
+#include "admin/pool_view.h"
+
+#include "admin/admin_client.h"
+#include "config/topology.h"
+#include "ha/mailbox_reader.h"
+#include "io/condition.h"
+
+namespace pairstore {
+namespace {
+
+void keep_newer_record(proto::MailboxRecord& newest, const proto::MailboxRecord& candidate) {
+  if (std::pair(candidate.epoch(), candidate.version()) >
+      std::pair(newest.epoch(), newest.version())) {
+    newest = candidate;
+  }
+}
+
+Task<> fetch_controller_reply(Runtime& runtime, PoolView& view, size_t controller_index,
+                              Duration timeout) {
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  const auto reply =
+      co_await send_admin_request(runtime, view.pool, controller_index, request, timeout);
+  if (reply) {
+    view.replies[controller_index] = reply->status();
+    keep_newer_record(view.record, reply->status().record());
+  } else {
+    view.replies[controller_index] = forward_error(reply);
+  }
+}
+
+Task<> fetch_mailbox_record(Runtime& runtime, PoolView& view, Condition& finished) {
+  const auto record = co_await read_mailbox_record(runtime, view.pool);
+  if (record) keep_newer_record(view.record, *record);
+  finished.notify_all();
+}
+
+size_t get_owner_index(const PoolView& view) {
+  if (view.record.current_owner().empty()) return view.pool.get_pool().home_owner_index;
+  return view.record.current_owner() == view.get_controller_name(0) ? 0 : 1;
+}
+
+std::string explain_not_serving(const PoolView& view, size_t controller_index) {
+  const std::string& name = view.get_controller_name(controller_index);
+  const Result<proto::PoolStatus>& reply = view.replies[controller_index];
+  if (!reply) return name + " is down";
+  if (reply->takeover_obstacle().empty()) return name + " has not taken the pool yet";
+  return fmt::format("{} cannot take the pool: {}", name, reply->takeover_obstacle());
+}
+
+}  // namespace
+
+std::optional<size_t> PoolView::get_server_index() const {
+  const size_t owner_index = get_owner_index(*this);
+  if (replies[owner_index] && replies[owner_index]->is_serving()) return owner_index;
+  return std::nullopt;
+}
+
+const proto::PoolStatus& PoolView::get_best_reply() const {
+  const size_t owner_index = get_owner_index(*this);
+  for (const size_t index : {owner_index, 1 - owner_index}) {
+    if (replies[index]) return *replies[index];
+  }
+  return proto::PoolStatus::default_instance();
+}
+
+std::string PoolView::get_offline_reason() const {
+  if (get_server_index()) return "";
+  if (!replies[0] && !replies[1]) return "both controllers are down";
+  const size_t owner_index = get_owner_index(*this);
+  return fmt::format("owner {}; {}", explain_not_serving(*this, owner_index),
+                     explain_not_serving(*this, 1 - owner_index));
+}
+
+std::string PoolView::get_takeover_obstacle() const {
+  const size_t partner_index = 1 - get_owner_index(*this);
+  if (!replies[partner_index]) return explain_not_serving(*this, partner_index);
+  const std::string& obstacle = replies[partner_index]->takeover_obstacle();
+  // The partner may not have seen the newest record yet.
+  if (obstacle.empty() && record.mirror_state() != proto::MIRROR_STATE_IN_SYNC &&
+      pool.get_settings().takeover.on_stale_mirror == StaleMirrorPolicy::kOffline) {
+    return "the journal mirror is not in sync";
+  }
+  return obstacle;
+}
+
+const std::string& PoolView::get_controller_name(size_t controller_index) const {
+  return pool.get_pair().controllers[controller_index].name;
+}
+
+Task<PoolView> fetch_pool_view(Runtime& runtime, PoolLocator pool, Duration timeout) {
+  PoolView view{.pool = pool};
+  const Task<> first_reply = fetch_controller_reply(runtime, view, 0, timeout);
+  co_await fetch_controller_reply(runtime, view, 1, timeout);
+  co_await first_reply;
+  if (!view.get_server_index()) {
+    Condition finished(runtime);
+    const Task<> mailbox_read = fetch_mailbox_record(runtime, view, finished);
+    if (mailbox_read.is_running()) co_await finished.wait(timeout);
+  }
+  co_return view;
+}
+
+Task<std::vector<PoolView>> fetch_pool_views(Runtime& runtime, const ClusterConfig& cluster,
+                                             Duration timeout) {
+  std::vector<Task<PoolView>> fetches;
+  for (const PoolLocator& pool : list_pools(cluster)) {
+    fetches.push_back(fetch_pool_view(runtime, pool, timeout));
+  }
+  std::vector<PoolView> views;
+  views.reserve(fetches.size());
+  for (const Task<PoolView>& fetch : fetches) views.push_back(co_await fetch);
+  co_return views;
+}
+
+}  // namespace pairstore

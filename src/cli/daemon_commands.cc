@@ -1,0 +1,26 @@
+#include "cli/commands.h"
+#include "daemon/daemons.h"
+
+namespace pairstore {
+namespace {
+
+void add_daemon_command(Command& root, const std::string& name, const std::string& description,
+                        Status (*run_daemon)(const ClusterConfig&, const DaemonOptions&)) {
+  Command command = root.add_subcommand(name, description);
+  auto options = std::make_shared<DaemonOptions>();
+  command.add_option("NODE", options->node_name, "Node name").set_required();
+  command.add_option("--pid-file", options->pid_file, "Write the process ID here once listening");
+  command.set_cluster_action(
+      [options, run_daemon](const ClusterConfig& config) { return run_daemon(config, *options); });
+}
+
+}  // namespace
+
+void add_daemon_commands(Command& root) {
+  add_daemon_command(root, "controller", "Run a controller in the foreground", run_controller);
+  add_daemon_command(root, "shelf", "Run a disk shelf in the foreground", run_shelf);
+  add_daemon_command(root, "watchdog", "Run the node CONTROLLER-watchdog in the foreground",
+                     run_watchdog);
+}
+
+}  // namespace pairstore

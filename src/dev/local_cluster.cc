@@ -1,0 +1,224 @@
+#include "dev/local_cluster.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "admin/pool_view.h"
+#include "config/config_file.h"
+#include "config/topology.h"
+#include "config/units.h"
+#include "daemon/daemons.h"
+#include "daemon/node_directory.h"
+#include "uring/uring_runtime.h"
+
+namespace pairstore {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kStatusPollInterval = std::chrono::milliseconds(50);
+
+// Atomically replaces path with a file of mode 0600.
+Status write_private_file(const fs::path& path, std::string_view contents) {
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (file.is_valid() &&
+      write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
+      fsync(file.get()) == 0 && rename(temporary_path.c_str(), path.c_str()) == 0) {
+    return {};
+  }
+  auto error = make_errno_error("write", path.string());
+  unlink(temporary_path.c_str());
+  return error;
+}
+
+std::string generate_secret(Runtime& runtime) {
+  constexpr size_t kSecretLength = 64;
+  std::string secret;
+  while (secret.size() < kSecretLength) secret += fmt::format("{:016x}", runtime.generate_random());
+  return secret;
+}
+
+std::vector<LocalNode> list_nodes(const ClusterConfig& config) {
+  std::vector<LocalNode> nodes;
+  for (const PairConfig& pair : config.pairs) {
+    for (const ControllerConfig& controller : pair.controllers) {
+      nodes.push_back({controller.name, kControllerRole, controller.directory});
+      nodes.push_back({get_watchdog_name(controller), kWatchdogRole, controller.directory});
+    }
+    for (const ShelfConfig& shelf : pair.shelves) {
+      nodes.push_back({shelf.name, kShelfRole, shelf.directory});
+    }
+  }
+  return nodes;
+}
+
+// Returns an empty string if the pool is ready.
+std::string explain_not_ready(const PoolView& view, bool needs_redundancy) {
+  if (!view.get_server_index()) return "is offline: " + view.get_offline_reason();
+  if (!needs_redundancy) return "";
+  if (view.record.mirror_state() != proto::MIRROR_STATE_IN_SYNC) return "is not in sync";
+  const std::string obstacle = view.get_takeover_obstacle();
+  if (!obstacle.empty()) return "cannot be taken over: " + obstacle;
+  for (const Result<proto::PoolStatus>& reply : view.replies) {
+    if (!reply->is_partner_watchdog_up()) return "is not connected to both watchdogs";
+    if (std::ranges::count(reply->shelves(), proto::PoolStatus::SHELF_STATE_UP) != kShelfCount) {
+      return "is not connected to all shelves";
+    }
+  }
+  return "";
+}
+
+Status wait_for_pools(UringRuntime& runtime, const ClusterConfig& config, bool needs_redundancy,
+                      Duration timeout) {
+  std::string problems;
+  const auto are_pools_ready = [&] {
+    problems.clear();
+    for (const PoolView& view :
+         runtime.run_task(fetch_pool_views(runtime, config, kDefaultStatusTimeout))) {
+      const std::string problem = explain_not_ready(view, needs_redundancy);
+      if (!problem.empty())
+        problems += fmt::format("\n  {} {}", view.pool.get_pool().name, problem);
+    }
+    return problems.empty();
+  };
+  if (poll_until(are_pools_ready, timeout, kStatusPollInterval)) return {};
+  return make_error(ErrorCode::kTimeout, "the nodes are running, but after {}:{}",
+                    format_duration(timeout), problems);
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(const fs::path& directory)
+    : directory_((fs::weakly_canonical(fs::absolute(directory)) / "").parent_path()),
+      cluster_file_(directory_ / kClusterFileName),
+      processes_(directory_) {}
+
+Status LocalCluster::start_cluster(const LocalClusterOptions& options, Duration timeout) const {
+  const auto runtime = UringRuntime::create();
+  if (!runtime) return forward_error(runtime);
+  fs::create_directories(directory_);
+  const Result<FileDescriptor> lock = lock_directory(directory_, timeout);
+  if (!lock) return forward_error(lock);
+  const bool is_new = !fs::exists(cluster_file_);
+  Status started = is_new ? create_cluster(options, **runtime) : restart_cluster(options);
+  if (!started) return started;
+  const Result<ClusterConfig> config = load_cluster_config(cluster_file_);
+  return config ? wait_for_pools(**runtime, *config, is_new, timeout) : forward_error(config);
+}
+
+Status LocalCluster::stop_cluster() const {
+  if (fs::exists(cluster_file_) || fs::exists(directory_ / "run")) {
+    return processes_.stop_all_nodes();
+  }
+  return make_error(ErrorCode::kNotFound, "{} holds no cluster; give the directory of `dev up`",
+                    directory_.string());
+}
+
+Status LocalCluster::start_nodes(const std::vector<std::string>& node_names) const {
+  const auto nodes = find_nodes(node_names);
+  return nodes ? processes_.start_nodes(*nodes) : forward_error(nodes);
+}
+
+Status LocalCluster::signal_nodes(const std::vector<std::string>& node_names,
+                                  int signal_number) const {
+  const auto nodes = find_nodes(node_names);
+  return nodes ? processes_.signal_nodes(*nodes, signal_number) : forward_error(nodes);
+}
+
+Status LocalCluster::set_link_cut(const std::string& pair_name, bool is_cut) const {
+  const Result<ClusterConfig> config = load_cluster_config(cluster_file_);
+  if (!config) return forward_error(config);
+  const auto pair = std::ranges::find(config->pairs, pair_name, &PairConfig::name);
+  if (pair == config->pairs.end()) {
+    return make_error(ErrorCode::kNotFound, "the cluster has no pair '{}'; use a name such as {}",
+                      pair_name, config->pairs.front().name);
+  }
+  return update_marker({pair->controllers[0].name, pair->controllers[1].name}, kControllerRole,
+                       kLinkCutMarkerName, is_cut ? std::optional<std::string>("") : std::nullopt);
+}
+
+Status LocalCluster::set_write_limit(const std::vector<std::string>& shelf_names,
+                                     uint64_t bytes_per_second) const {
+  std::optional<std::string> contents;
+  if (bytes_per_second != 0) contents = fmt::format("{}\n", bytes_per_second);
+  return update_marker(shelf_names, kShelfRole, kWriteLimitMarkerName, contents);
+}
+
+Status LocalCluster::create_cluster(const LocalClusterOptions& options, Runtime& runtime) const {
+  const Result<ClusterConfig> config = create_local_config(directory_, options);
+  if (!config) return forward_error(config);
+  const std::vector<LocalNode> nodes = list_nodes(*config);
+  std::vector<fs::path> new_paths{cluster_file_};
+  for (const LocalNode& node : nodes) {
+    if (!fs::exists(fs::symlink_status(node.directory))) new_paths.push_back(node.directory);
+  }
+  const fs::path secret_file = directory_ / kDefaultSecretFileName;
+  Status status;
+  if (!fs::exists(secret_file)) status = write_private_file(secret_file, generate_secret(runtime));
+  if (status)
+    status = write_private_file(cluster_file_, format_cluster_config(*config, directory_));
+  if (status) status = processes_.start_nodes(nodes);
+  if (!status) {
+    // The next attempt may then use other sizes.
+    for (const fs::path& path : new_paths) fs::remove_all(path);
+  }
+  return status;
+}
+
+Status LocalCluster::restart_cluster(const LocalClusterOptions& options) const {
+  const Result<ClusterConfig> previous = load_cluster_config(cluster_file_);
+  if (!previous) return forward_error(previous);
+  const Result<ClusterConfig> config = update_local_config(*previous, options);
+  if (!config) return forward_error(config);
+  const std::string text = format_cluster_config(*config, directory_);
+  Status status;
+  if (text != format_cluster_config(*previous, directory_)) {
+    status = processes_.stop_all_nodes();  // Nodes read the cluster file only when they start.
+    if (status) status = write_private_file(directory_ / kDefaultSecretFileName, config->secret);
+    if (status) status = write_private_file(cluster_file_, text);
+  }
+  const std::vector<LocalNode> nodes = list_nodes(*config);
+  if (status) status = processes_.start_nodes(nodes);
+  return status ? processes_.signal_nodes(nodes, SIGCONT) : status;
+}
+
+Result<std::vector<LocalNode>> LocalCluster::find_nodes(const std::vector<std::string>& names,
+                                                        std::string_view role) const {
+  const Result<ClusterConfig> config = load_cluster_config(cluster_file_);
+  if (!config) return forward_error(config);
+  std::vector<LocalNode> nodes;
+  std::vector<std::string> known_names;
+  for (const LocalNode& node : list_nodes(*config)) {
+    if (!role.empty() && node.role != role) continue;
+    known_names.push_back(node.name);
+    if (std::ranges::count(names, node.name) > 0) nodes.push_back(node);
+  }
+  for (const std::string& name : names) {
+    if (std::ranges::count(known_names, name) > 0) continue;
+    return make_error(ErrorCode::kNotFound, "the cluster has no {} '{}'; use one of: {}",
+                      role.empty() ? "node" : role, name, fmt::join(known_names, ", "));
+  }
+  return nodes;
+}
+
+Status LocalCluster::update_marker(const std::vector<std::string>& node_names,
+                                   std::string_view role, std::string_view marker_name,
+                                   const std::optional<std::string>& contents) const {
+  const auto nodes = find_nodes(node_names, role);
+  if (!nodes) return forward_error(nodes);
+  for (const LocalNode& node : *nodes) {
+    const fs::path marker = node.directory / marker_name;
+    if (!contents) {
+      fs::remove(marker);
+    } else if (Status written = write_private_file(marker, *contents); !written) {
+      return written;
+    }
+  }
+  return processes_.signal_nodes(*nodes, SIGUSR1);
+}
+
+}  // namespace pairstore

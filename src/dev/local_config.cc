@@ -1,0 +1,96 @@
+#include "dev/local_config.h"
+
+#include "config/settings_table.h"
+#include "config/topology.h"
+#include "config/units.h"
+#include "config/validation.h"
+
+namespace pairstore {
+namespace {
+
+PairConfig create_pair(const std::filesystem::path& directory, size_t pair_index,
+                       const LocalClusterOptions& options) {
+  PairConfig pair{.name = fmt::format("pair{}", pair_index),
+                  .journal_size_bytes = options.journal_size_bytes.value_or(kDefaultJournalSize)};
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    const std::string name = pair.name + (index == 0 ? "-a" : "-b");
+    pair.controllers[index] = {.name = name, .directory = directory / name};
+    for (size_t number = 0; number < options.pools_per_controller.value_or(1); ++number) {
+      PoolConfig pool{.name = fmt::format("{}-pool{}", name, number),
+                      .home_owner_index = index,
+                      .capacity_bytes = options.pool_size_bytes.value_or(kDefaultPoolSize)};
+      pool.data_disk_size_bytes =
+          get_default_data_disk_size(pool.capacity_bytes, pool.data_disks_per_shelf);
+      pair.pools.push_back(pool);
+    }
+  }
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    const std::string name = fmt::format("{}-shelf{}", pair.name, index);
+    pair.shelves[index] = {.name = name, .directory = directory / name};
+  }
+  return pair;
+}
+
+Status assign_ports(ClusterConfig& config, uint64_t base_port) {
+  uint64_t next_port = base_port;
+  for (PairConfig& pair : config.pairs) {
+    const auto allocate_address = [&] {
+      const uint64_t port = std::exchange(next_port, next_port + pair.pools.size());
+      return Address{"127.0.0.1", static_cast<uint16_t>(port)};
+    };
+    for (ControllerConfig& controller : pair.controllers) {
+      controller.address = allocate_address();
+      controller.link_address = allocate_address();
+    }
+    for (ShelfConfig& shelf : pair.shelves) shelf.address = allocate_address();
+  }
+  if (next_port - 1 <= UINT16_MAX) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the cluster needs ports {} to {}, which exceeds 65535; use a lower --base-port", base_port,
+      next_port - 1);
+}
+
+Status check_geometry(const ClusterConfig& config, const LocalClusterOptions& options) {
+  const PairConfig& pair = config.pairs.front();
+  using Dimension = std::tuple<std::string_view, std::optional<uint64_t>, uint64_t>;
+  for (const auto& [option, requested, current] :
+       {Dimension("--pairs", options.pair_count, config.pairs.size()),
+        Dimension("--pools-per-controller", options.pools_per_controller,
+                  pair.pools.size() / kControllerCount),
+        Dimension("--pool-size", options.pool_size_bytes, pair.pools.front().capacity_bytes),
+        Dimension("--journal-size", options.journal_size_bytes, pair.journal_size_bytes)}) {
+    if (!requested || *requested == current) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot change {} of an existing cluster from {} to {}; omit the option or "
+                      "use a new directory",
+                      option, format_size(current), format_size(*requested));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ClusterConfig> create_local_config(const std::filesystem::path& directory,
+                                          LocalClusterOptions options) {
+  ClusterConfig config;
+  for (size_t index = 0; index < options.pair_count.value_or(1); ++index) {
+    config.pairs.push_back(create_pair(directory, index, options));
+  }
+  options.base_port = options.base_port.value_or(kDefaultBasePort);
+  return update_local_config(std::move(config), options);
+}
+
+Result<ClusterConfig> update_local_config(ClusterConfig config,
+                                          const LocalClusterOptions& options) {
+  Status status = check_geometry(config, options);
+  if (status && options.base_port) status = assign_ports(config, *options.base_port);
+  for (const std::string& assignment : options.assignments) {
+    if (status) status = apply_assignment(config.settings, assignment);
+  }
+  if (status) status = validate_cluster_config(config);
+  if (!status) return forward_error(status);
+  return config;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,32 @@
+// The configuration of a local cluster, from the options of `pairstore dev up`.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "config/cluster_config.h"
+
+namespace pairstore {
+
+inline constexpr uint64_t kDefaultBasePort = 7600;  // Below the range of ephemeral ports.
+inline constexpr uint64_t kDefaultPoolSize = 4 * kGiB;
+inline constexpr uint64_t kDefaultJournalSize = 512 * kMiB;
+
+// An absent value means the default for a new cluster, and the current value for an existing one.
+struct LocalClusterOptions {
+  std::optional<uint64_t> pair_count;
+  std::optional<uint64_t> pools_per_controller;
+  std::optional<uint64_t> pool_size_bytes;
+  std::optional<uint64_t> journal_size_bytes;
+  std::optional<uint64_t> base_port;
+  std::vector<std::string> assignments;  // Each is "KEY=VALUE".
+};
+
+// Returns a valid configuration without a secret.
+Result<ClusterConfig> create_local_config(const std::filesystem::path& directory,
+                                          LocalClusterOptions options);
+
+// Applies base_port and assignments. Refuses any other option that differs from config.
+Result<ClusterConfig> update_local_config(ClusterConfig config, const LocalClusterOptions& options);
+
+}  // namespace pairstore

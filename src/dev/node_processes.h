@@ -1,0 +1,69 @@
+// Starts, finds and stops the processes of a local cluster.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "daemon/process_handle.h"
+
+namespace pairstore {
+
+// Each is also the name of the subcommand that runs such a node.
+inline constexpr std::string_view kControllerRole = "controller";
+inline constexpr std::string_view kShelfRole = "shelf";
+inline constexpr std::string_view kWatchdogRole = "watchdog";
+
+inline constexpr std::string_view kClusterFileName = "cluster.toml";
+
+struct LocalNode {
+  std::string name;
+  std::string_view role;
+  std::filesystem::path directory;
+};
+
+class NodeProcesses {
+ public:
+  // cluster_directory is absolute.
+  explicit NodeProcesses(std::filesystem::path cluster_directory)
+      : cluster_directory_(std::move(cluster_directory)) {}
+
+  // Returns the process in the node's pid file, if it is alive and was started with that pid file.
+  [[nodiscard]] std::optional<ProcessHandle> find_process(const std::string& node_name) const;
+
+  // Starts each of nodes that is not running, and waits until they listen. If one fails, stops the
+  // processes that this call started and returns that node's error.
+  [[nodiscard]] Status start_nodes(const std::vector<LocalNode>& nodes) const;
+  // Sends signal_number to all of nodes. Waits until SIGKILL or SIGSTOP has taken effect. A node
+  // that is not running is an error for SIGSTOP and SIGCONT, and then none is signalled.
+  [[nodiscard]] Status signal_nodes(const std::vector<LocalNode>& nodes, int signal_number) const;
+  // Stops every node that has a pid file. Needs no valid cluster file.
+  [[nodiscard]] Status stop_all_nodes() const;
+
+ private:
+  struct StartedNode {
+    std::string name;
+    ProcessHandle process;
+    off_t log_offset;
+  };
+
+  [[nodiscard]] std::optional<ProcessHandle> find_process(const std::string& node_name,
+                                                          std::string_view required_argument) const;
+  [[nodiscard]] Result<StartedNode> spawn_node(const LocalNode& node) const;
+  [[nodiscard]] Status start_role(const std::vector<LocalNode>& nodes, std::string_view role,
+                                  std::vector<StartedNode>& started_nodes) const;
+  [[nodiscard]] Status wait_for_startup(const StartedNode& node) const;
+  void wait_for_reset(const std::string& node_name) const;
+  [[nodiscard]] std::filesystem::path get_pid_file(const std::string& node_name) const;
+  [[nodiscard]] std::filesystem::path get_log_file(const std::string& node_name) const;
+
+  std::filesystem::path cluster_directory_;
+};
+
+// Evaluates predicate every interval. Returns false if timeout passes before it is true.
+bool poll_until(const std::function<bool()>& predicate, Duration timeout,
+                Duration interval = std::chrono::milliseconds(2));
+
+}  // namespace pairstore
