@@ -1,0 +1,1 @@
+"""Runs real clusters through the command line. Only harness.fixtures imports pytest."""

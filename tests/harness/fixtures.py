@@ -1,0 +1,64 @@
+"""The pytest plugin: fixtures that clean up their processes, and node logs in failure reports."""
+
+import contextlib
+import re
+import shutil
+from pathlib import Path
+from typing import Any, Callable, Generator, Iterator
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.gateway import Gateway
+from harness.ports import reserve_ports
+
+LOG_TAIL_LINE_COUNT = 60
+# A takeover hides a controller's crash from the test, so the logs are checked too.
+CRASH_PATTERN = re.compile(r"invariant violated|Sanitizer|runtime error:|terminate called")
+CLUSTER_KEY = pytest.StashKey[Cluster]()
+
+
+@pytest.fixture
+def base_port() -> Iterator[int]:
+    with reserve_ports() as port:
+        yield port
+
+
+@pytest.fixture
+def unstarted_cluster(
+    request: pytest.FixtureRequest, tmp_path: Path, base_port: int
+) -> Iterator[Cluster]:
+    """A cluster with its own directory and ports, for tests that pass options to start()."""
+    with Cluster(tmp_path / "cluster", base_port) as cluster:
+        cluster.directory.mkdir()
+        request.node.stash[CLUSTER_KEY] = cluster
+        yield cluster
+    for path in cluster.directory.iterdir():
+        if path.is_dir() and path.name != "log":
+            shutil.rmtree(path)
+    for node, log in cluster.read_logs().items():
+        if match := CRASH_PATTERN.search(log):
+            line_start = log.rfind("\n", 0, match.start()) + 1
+            pytest.fail(f"{node} crashed:\n{log[line_start:][:8000]}", pytrace=False)
+
+
+@pytest.fixture
+def cluster(unstarted_cluster: Cluster) -> Cluster:
+    """One running pair with the default settings."""
+    return unstarted_cluster.start()
+
+
+@pytest.fixture
+def start_gateway(unstarted_cluster: Cluster) -> Iterator[Callable[..., Gateway]]:
+    """A function that attaches the given volumes of the test's cluster."""
+    with contextlib.ExitStack() as stack:
+        yield lambda *volumes: stack.enter_context(Gateway(unstarted_cluster, volumes))
+
+
+@pytest.hookimpl(hookwrapper=True)  # type: ignore[misc]
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
+    report = (yield).get_result()
+    if report.failed and CLUSTER_KEY in item.stash:
+        for node, log in item.stash[CLUSTER_KEY].read_logs().items():
+            tail = "\n".join(log.splitlines()[-LOG_TAIL_LINE_COUNT:])
+            report.sections.append((f"log of {node}", tail))
