@@ -1,23 +1,10 @@
 #include "client/pool_client.h"
 
 #include "client/request_dispatcher.h"
+#include "protocol/volume_rules.h"
 
 namespace pairstore {
 namespace {
-
-Status validate_range(uint64_t offset, uint64_t length) {
-  if (length == 0 || offset % kSectorSize != 0 || length % kSectorSize != 0) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "offset {} and length {} must be multiples of {}, and length must not be 0",
-                      offset, length, kSectorSize);
-  }
-  if (offset > kMaxVolumeSize || length > kMaxVolumeSize - offset) {
-    return make_error(ErrorCode::kOutOfRange,
-                      "offset {} and length {} exceed the largest volume size, {} bytes", offset,
-                      length, kMaxVolumeSize);
-  }
-  return {};
-}
 
 template <typename Message>
 Result<Message> parse_reply(const Result<Bytes>& reply) {
@@ -119,7 +106,9 @@ class SessionClient final : public PoolClient {
   enum class Purpose : uint8_t { kUserRequest, kSession };
 
   void submit_block_operation(Operation operation) {
-    if (const Status status = validate_range(operation.offset, operation.length); !status) {
+    if (const Status status =
+            validate_volume_range(operation.offset, operation.length, kMaxVolumeSize);
+        !status) {
       dispatcher_.refuse_operation(std::move(operation), status.error());
       return;
     }

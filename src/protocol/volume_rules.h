@@ -34,4 +34,18 @@ inline Status validate_volume_size(uint64_t size_bytes) {
                     size_bytes, kSectorSize, kMaxVolumeSize / kTiB);
 }
 
+inline Status validate_volume_range(uint64_t offset, uint64_t length, uint64_t volume_size) {
+  if (length == 0 || offset % kSectorSize != 0 || length % kSectorSize != 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "offset {} and length {} must be multiples of {}, and length must not be 0",
+                      offset, length, kSectorSize);
+  }
+  if (offset > volume_size || length > volume_size - offset) {
+    return make_error(ErrorCode::kOutOfRange,
+                      "offset {} and length {} are outside a volume of {} bytes", offset, length,
+                      volume_size);
+  }
+  return {};
+}
+
 }  // namespace pairstore

@@ -1,0 +1,16 @@
+// Validation of transmission requests and encoding of their replies.
+#pragma once
+
+#include "io/network.h"
+#include "nbd/nbd_protocol.h"
+#include "nbd/negotiation.h"
+
+namespace pairstore::nbd {
+
+Status validate_request(const RequestHeader& request, const NegotiatedExport& negotiated);
+
+// result holds the data of a read, and is empty for any other request that succeeded.
+void send_reply(Stream& stream, const RequestHeader& request, const NegotiatedExport& negotiated,
+                const Result<ByteSpan>& result);
+
+}  // namespace pairstore::nbd
