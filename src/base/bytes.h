@@ -3,6 +3,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstring>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -16,6 +17,21 @@ static_assert(std::endian::native == std::endian::little, "all fixed layouts are
 using Bytes = std::vector<std::byte>;
 using ByteSpan = std::span<const std::byte>;
 using MutableByteSpan = std::span<std::byte>;
+
+// A buffer that, unlike Bytes, does not spend time on zeroing its memory.
+class UninitializedBytes {
+ public:
+  explicit UninitializedBytes(size_t size)
+      : data_(std::make_unique_for_overwrite<Array>(size)), size_(size) {}
+
+  [[nodiscard]] MutableByteSpan get_bytes() const { return {data_.get(), size_}; }
+
+ private:
+  using Array = std::byte[];  // NOLINT(*-avoid-c-arrays)
+
+  std::unique_ptr<Array> data_;
+  size_t size_;
+};
 
 // A struct without padding, whose memory representation is its wire or disk format.
 template <typename T>

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <string_view>
 
@@ -18,11 +19,23 @@ enum class Mutation : uint8_t {
   kSkipReadOwnershipCheck,
 };
 
+struct CommittedRequest {
+  std::string_view pool_name;
+  uint64_t client_id;
+  uint64_t sequence_number;
+  uint64_t epoch;
+  uint64_t lsn;
+};
+
 #ifdef PAIRSTORE_TEST_HOOKS
+
+inline constexpr bool kHasTestHooks = true;
 
 struct TestHooks {
   Mutation mutation = Mutation::kNone;
   std::map<std::string_view, uint64_t> probe_counts;
+  // Called for each committed journal record of a request. A later owner may repeat a record.
+  std::function<void(const CommittedRequest&)> on_request_committed;
 };
 
 inline TestHooks& get_test_hooks() {
@@ -35,10 +48,17 @@ inline bool is_mutation_enabled(Mutation mutation) { return get_test_hooks().mut
 // Counts one execution of a rare branch. name must be a string literal.
 inline void record_probe(std::string_view name) { ++get_test_hooks().probe_counts[name]; }
 
+inline void report_committed_request(const CommittedRequest& request) {
+  if (get_test_hooks().on_request_committed) get_test_hooks().on_request_committed(request);
+}
+
 #else
+
+inline constexpr bool kHasTestHooks = false;
 
 constexpr bool is_mutation_enabled(Mutation /*mutation*/) { return false; }
 constexpr void record_probe(std::string_view /*name*/) {}
+constexpr void report_committed_request(const CommittedRequest& /*request*/) {}
 
 #endif
 

@@ -1,1 +1,1 @@
-pairstore_add_library(controller pairstore_protocol)
+pairstore_add_library(controller pairstore_ha)

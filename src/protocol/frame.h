@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/error.h"
 #include "base/types.h"
 
 namespace pairstore {
@@ -31,6 +32,7 @@ enum class FrameType : uint32_t {
   kWatchdogReport = 48,
   kWatchdogReply = 49,
   kPeerStatus = 64,
+  kPeerStatusAck = 65,  // Empty.
   kMirrorStart = 80,
   kMirrorAppend = 81,
   kMirrorAck = 82,
@@ -43,6 +45,12 @@ struct FrameHeader {
   FrameType type;
 };
 static_assert(FixedLayout<FrameHeader> && sizeof(FrameHeader) == 8);
+
+inline Error make_malformed_frame_error(FrameType type) {
+  return {
+      .code = ErrorCode::kProtocolError,
+      .message = fmt::format("malformed or unexpected frame of type {}", std::to_underlying(type))};
+}
 
 // Returns nullopt if body is not a valid encoding of the protobuf type Message.
 template <typename Message>

@@ -103,6 +103,9 @@ struct StoreEnvironment {
   Logger logger;
   // Asks for a checkpoint, empty if necessary, so that background work can commit a new root.
   Callback<> request_checkpoint;
+  // Commits a root with the same contents as the last confirmed one, so that write_checkpoint() can
+  // reuse space that it has just collected. No confirm_checkpoint() follows.
+  std::move_only_function<Task<>(std::string root)> commit_root;
 };
 
 std::unique_ptr<Store> create_store(StoreEnvironment environment);

@@ -1,0 +1,54 @@
+#include "controller/admin_service.h"
+
+namespace pairstore {
+
+void AdminService::add_connection(std::unique_ptr<Connection> connection) {
+  sessions_.push_front({.connection = std::move(connection)});
+  const auto session = sessions_.begin();
+  session->connection->set_callbacks({
+      .on_frame =
+          [this, session](FrameType type, ByteSpan body) {
+            auto request = parse_message<proto::AdminRequest>(body);
+            if (type != FrameType::kAdminRequest || !request || session->task.is_running()) {
+              session->connection->close_with_error(make_malformed_frame_error(type));
+              return;
+            }
+            session->task = answer_request(*session->connection, std::move(*request));
+          },
+      .on_close = [this, session](const Error& /*error*/) { sessions_.erase(session); },
+  });
+}
+
+Task<> AdminService::answer_request(Connection& connection, proto::AdminRequest request) {
+  const Result<std::string> result = co_await execute_request(request);
+  proto::AdminReply reply;
+  if (!result) reply.set_error_code(std::to_underlying(result.error().code));
+  reply.set_message(result ? *result : result.error().message);
+  *reply.mutable_status() = coordinator_.get_status();
+  connection.send_message(FrameType::kAdminReply, reply);
+}
+
+Task<Result<std::string>> AdminService::execute_request(const proto::AdminRequest& request) {
+  Status status;
+  switch (request.operation_case()) {
+    case proto::AdminRequest::kGetStatus:
+      break;
+    case proto::AdminRequest::kHandOver:
+      status = co_await coordinator_.hand_over();
+      break;
+    case proto::AdminRequest::kTakeOver: {
+      const Result<TakeoverResult> result = co_await coordinator_.take_over(request.take_over());
+      if (!result) co_return forward_error(result);
+      co_return result->data_loss;
+    }
+    case proto::AdminRequest::kTestAlert:
+      status = co_await coordinator_.test_alert();
+      break;
+    case proto::AdminRequest::OPERATION_NOT_SET:
+      status = make_error(ErrorCode::kInvalidArgument, "this release does not know the request");
+  }
+  if (!status) co_return forward_error(status);
+  co_return std::string();
+}
+
+}  // namespace pairstore

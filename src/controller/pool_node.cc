@@ -1,0 +1,106 @@
+#include "controller/pool_node.h"
+
+#include "controller/admin_service.h"
+#include "controller/host_service.h"
+#include "protocol/endpoints.h"
+
+namespace pairstore {
+namespace {
+
+// Routes the connections of both listeners to the parts of a running pool node.
+class Services {
+ public:
+  Services(Runtime& runtime, Network& link_network, const PoolNodeOptions& options,
+           JournalRegion& journal)
+      : hosts_(runtime, options.pool.get_settings().detection),
+        coordinator_({.runtime = runtime,
+                      .link_network = link_network,
+                      .pool = options.pool,
+                      .controller_index = options.controller_index,
+                      .incarnation = options.incarnation,
+                      .journal = journal,
+                      .hosts = hosts_}),
+        admin_(coordinator_) {}
+
+  Status listen(Runtime& runtime, Network& network, const Endpoint& endpoint, bool is_link) {
+    auto listener = listen_for_connections(
+        runtime, network, endpoint,
+        [this, is_link](Service service, std::unique_ptr<Connection> connection) {
+          accept_connection(service, is_link, std::move(connection));
+        });
+    if (!listener) return forward_error(listener);
+    listeners_.push_back(std::move(*listener));
+    return {};
+  }
+
+  [[nodiscard]] proto::PoolStatus get_status() const { return coordinator_.get_status(); }
+
+ private:
+  void accept_connection(Service service, bool is_link, std::unique_ptr<Connection> connection) {
+    PartnerMonitor& partner = coordinator_.get_partner();
+    if (service == Service::kHost) {
+      hosts_.add_connection(std::move(connection), /*is_relayed=*/is_link);
+    } else if (service == Service::kRelay && !is_link) {
+      hosts_.get_relays().add_relay(std::move(connection),
+                                    partner.connect_to_partner(Service::kHost));
+    } else if (service == Service::kAdmin && !is_link) {
+      admin_.add_connection(std::move(connection));
+    } else if (service == Service::kWatchdog && !is_link) {
+      partner.accept_watchdog_connection(std::move(connection));
+    } else if (service == Service::kHeartbeat && is_link) {
+      partner.accept_heartbeat_connection(std::move(connection));
+    } else if (service == Service::kMirror && is_link) {
+      coordinator_.add_mirror_connection(std::move(connection));
+    } else {
+      connection->close_with_error({.code = ErrorCode::kProtocolError,
+                                    .message = fmt::format("this address does not offer service {}",
+                                                           std::to_underlying(service))});
+    }
+  }
+
+  HostService hosts_;
+  Coordinator coordinator_;
+  AdminService admin_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
+};
+
+class ControllerPoolNode final : public PoolNode {
+ public:
+  explicit ControllerPoolNode(JournalRegion journal) : journal_(std::move(journal)) {}
+
+  Status start(Runtime& runtime, Network& link_network, const PoolNodeOptions& options) {
+    services_ = std::make_unique<Services>(runtime, link_network, options, journal_);
+    const size_t index = options.controller_index;
+    Status status = services_->listen(
+        runtime, runtime, get_controller_endpoint(options.pool, index), /*is_link=*/false);
+    if (!status) return status;
+    return services_->listen(runtime, link_network, get_link_endpoint(options.pool, index),
+                             /*is_link=*/true);
+  }
+
+  [[nodiscard]] proto::PoolStatus get_status() const override { return services_->get_status(); }
+
+  Status shut_down() override {
+    services_.reset();
+    return journal_.close();
+  }
+
+ private:
+  JournalRegion journal_;
+  std::unique_ptr<Services> services_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<PoolNode>> start_pool_node(Runtime& runtime, Network& link_network,
+                                                  const PoolNodeOptions& options) {
+  auto journal = JournalRegion::open(runtime, options.pool, options.controller_index);
+  if (!journal) return forward_error(journal);
+  auto node = std::make_unique<ControllerPoolNode>(std::move(*journal));
+  if (const Status status = node->start(runtime, link_network, options); !status) {
+    return forward_error(status);
+  }
+  return node;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,1 @@
+pairstore_add_library(ha pairstore_pool pairstore_shelf_client pairstore_store_factory)

@@ -1,0 +1,189 @@
+#include "ha/coordinator.h"
+
+#include "base/test_hooks.h"
+#include "journal/position_encoding.h"
+
+namespace pairstore {
+
+Coordinator::Coordinator(const Options& options)
+    : logger_(fmt::format("{} {}",
+                          options.pool.get_pair().controllers[options.controller_index].name,
+                          options.pool.get_pool().name)),
+      replica_(options.journal),
+      shelves_(connect_to_shelves(options.runtime, options.pool, logger_)),
+      partner_(options.runtime, options.link_network, options.pool, 1 - options.controller_index,
+               logger_,
+               {.get_local_status = [this] { return get_peer_status(); },
+                .on_change =
+                    [this] {
+                      if (ownership_) ownership_->handle_partner_change();
+                      notify_change();
+                    }}),
+      node_{.runtime = options.runtime,
+            .pool = options.pool,
+            .controller_index = options.controller_index,
+            .incarnation = options.incarnation,
+            .logger = logger_,
+            .replica = replica_,
+            .shelves = shelves_,
+            .partner = partner_},
+      hosts_(options.hosts),
+      standby_(node_, [this] { notify_change(); }),
+      handover_policy_(node_, hosts_),
+      condition_(options.runtime),
+      task_(run_roles()) {}
+
+void Coordinator::add_mirror_connection(std::unique_ptr<Connection> connection) {
+  standby_.add_mirror_connection(std::move(connection));
+}
+
+Task<> Coordinator::run_roles() {
+  while (true) {
+    const TakeoverRequest request = co_await stand_by();
+    co_await own_pool(request);
+  }
+}
+
+Task<TakeoverRequest> Coordinator::stand_by() {
+  while (true) {
+    has_unhandled_change_ = false;
+    co_await standby_.poll_mailbox();
+    std::optional<TakeoverRequest> request = decide_operator_takeover();
+    if (!request) request = standby_.decide_takeover();
+    if (request) co_return *request;
+
+    const Status& readiness = standby_.get_readiness();
+    const bool is_offline = !readiness && (get_record().current_owner() == node_.get_name() ||
+                                           standby_.find_partner_failure());
+    hosts_.set_offline_reason(is_offline ? readiness.error().message : "");
+    partner_.publish_status();
+    co_await condition_.wait_until([this] { return has_unhandled_change_; },
+                                   standby_.get_poll_delay());
+  }
+}
+
+std::optional<TakeoverRequest> Coordinator::decide_operator_takeover() {
+  const auto takeover = operator_takeover_.lock();
+  if (!takeover || takeover->result || !standby_.get_mailbox_status()) return std::nullopt;
+  takeover->request.observed_epoch = get_record().epoch();
+  const Status status = check_takeover_allowed(node_, get_record(), takeover->request);
+  if (status) return takeover->request;
+  takeover->result = forward_error(status);
+  condition_.notify_all();
+  return std::nullopt;
+}
+
+Task<> Coordinator::own_pool(const TakeoverRequest& request) {
+  standby_.stop_mirroring();
+  ownership_ = std::make_unique<Ownership>(node_, [this] { notify_change(); });
+  partner_.publish_status();
+  {
+    const Task<> task = take_and_serve_pool(request);
+    co_await condition_.wait_until([this] { return ownership_->get_end_cause().has_value(); });
+  }
+
+  const Error cause = ownership_->get_end_cause().value_or(Error());
+  std::optional<proto::MailboxRecord> served_record;
+  if (is_serving()) {
+    served_record = get_record();
+    hosts_.stop_serving();
+    logger_.log_info("stopped serving epoch {}: {}", ownership_->get_epoch(), cause.message);
+  } else {
+    logger_.log_warning("could not take the pool: {}", cause.message);
+  }
+  if (cause.code == ErrorCode::kReservationConflict) record_probe("owner.reservation_conflict");
+  ownership_.reset();
+  is_handover_requested_ = false;
+  standby_.resume(served_record, cause);
+  partner_.publish_status();
+  condition_.notify_all();
+}
+
+Task<> Coordinator::take_and_serve_pool(const TakeoverRequest& request) {
+  const Result<TakeoverResult> result = co_await take_pool(node_, *ownership_, request);
+  const auto takeover = operator_takeover_.lock();
+  if (takeover && (result || (request == takeover->request && !result.error().is_retryable()))) {
+    takeover->result = result;
+    condition_.notify_all();
+  }
+  if (!result) {
+    ownership_->end_epoch(result.error());
+    co_return;
+  }
+
+  ownership_->start_serving(hosts_);
+  proto::OwnerAnnouncement announcement;
+  announcement.set_is_owner(true);
+  announcement.set_epoch(ownership_->get_epoch());
+  announcement.set_last_lsn(replica_.get_ring().get_head().lsn);
+  announcement.set_data_generation(get_record().data_generation());
+  hosts_.start_serving(ownership_->get_server(), announcement);
+  record_probe("takeover.serving");
+  partner_.publish_status();
+  co_await serve_until_handover();
+}
+
+Task<> Coordinator::serve_until_handover() {
+  handover_policy_.handle_serving_start();
+  while (!handover_policy_.should_abandon_pool(*ownership_)) {
+    std::optional<std::string> reason = handover_policy_.find_handover_reason(*ownership_);
+    if (is_handover_requested_) reason = "requested by an operator";
+    if (reason) {
+      Status status = co_await prepare_handover();
+      if (status) {
+        record_probe("handover.released");
+        handover_policy_.handle_handover();
+        if (is_handover_requested_ && node_.is_home_owner()) {
+          planned_takeover_epoch_ = ownership_->get_epoch();
+        }
+        ownership_->end_epoch({.code = ErrorCode::kNotOwner, .message = "handover: " + *reason});
+        co_return;
+      }
+      handover_veto_ = std::move(status);
+      is_handover_requested_ = false;
+      condition_.notify_all();
+    }
+    co_await condition_.wait(node_.get_settings().detection.heartbeat_interval);
+  }
+  record_probe("handover.shelves_cut_off");
+  ownership_->end_epoch({.code = ErrorCode::kUnavailable,
+                         .message = "only the partner reaches a majority of the shelves"});
+}
+
+Task<Status> Coordinator::prepare_handover() {
+  if (Status status = handover_policy_.check_vetoes(*ownership_); !status) co_return status;
+  co_return co_await ownership_->quiesce();
+}
+
+const proto::MailboxRecord& Coordinator::get_record() const {
+  return is_serving() ? ownership_->get_mailbox().get_record() : standby_.get_record();
+}
+
+proto::PeerStatus Coordinator::get_peer_status() const {
+  proto::PeerStatus status;
+  status.set_incarnation(node_.incarnation);
+  status.set_record_epoch(get_record().epoch());
+  status.set_host_count(hosts_.get_host_count());
+  status.set_relay_count(hosts_.get_relay_count());
+  if (ownership_) {
+    status.set_role(is_serving() ? proto::PeerStatus::ROLE_SERVING
+                                 : proto::PeerStatus::ROLE_TAKING_POOL);
+    return status;
+  }
+  status.set_has_mailbox(standby_.get_mailbox_status().has_value());
+  status.set_can_take_pool(standby_.get_readiness().has_value());
+  status.set_is_journal_indexed(replica_.is_indexed);
+  status.set_is_giveback_manual(planned_takeover_epoch_ == get_record().epoch());
+  *status.mutable_journal_head() = encode_position(replica_.get_ring().get_head());
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    status.add_reachable_disks(get_reachable_disks(standby_.get_reader().get_shelf_state(index)));
+  }
+  return status;
+}
+
+void Coordinator::notify_change() {
+  has_unhandled_change_ = true;
+  condition_.notify_all();
+}
+
+}  // namespace pairstore

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "ha/handover_policy.h"
+#include "ha/standby.h"
+#include "protocol/admin.pb.h"
+
+namespace pairstore {
+
+// Alternates one controller between standing by for a pool and owning it. One coroutine makes all
+// changes of role, so no two of them overlap.
+class Coordinator {
+ public:
+  struct Options {
+    Runtime& runtime;
+    Network& link_network;
+    PoolLocator pool;
+    size_t controller_index;
+    uint64_t incarnation;
+    JournalRegion& journal;
+    HostFrontEnd& hosts;
+  };
+
+  explicit Coordinator(const Options& options);
+  Coordinator(const Coordinator&) = delete;
+  Coordinator& operator=(const Coordinator&) = delete;
+  ~Coordinator() = default;
+
+  [[nodiscard]] PartnerMonitor& get_partner() { return partner_; }
+  void add_mirror_connection(std::unique_ptr<Connection> connection);
+
+  // Operator requests. See admin.proto.
+  [[nodiscard]] proto::PoolStatus get_status() const;
+  Task<Status> hand_over();
+  Task<Result<TakeoverResult>> take_over(const proto::AdminRequest::TakeOver& options);
+  Task<Status> test_alert();
+
+ private:
+  struct OperatorTakeover {
+    TakeoverRequest request;
+    std::optional<Result<TakeoverResult>> result;
+  };
+
+  Task<> run_roles();
+  Task<TakeoverRequest> stand_by();
+  std::optional<TakeoverRequest> decide_operator_takeover();
+  Task<> own_pool(const TakeoverRequest& request);
+  // Cancelled when the epoch ends.
+  Task<> take_and_serve_pool(const TakeoverRequest& request);
+  Task<> serve_until_handover();
+  Task<Status> prepare_handover();
+
+  [[nodiscard]] bool is_serving() const { return ownership_ && ownership_->is_serving(); }
+  [[nodiscard]] const proto::MailboxRecord& get_record() const;
+  [[nodiscard]] proto::PeerStatus get_peer_status() const;
+  void notify_change();
+
+  Logger logger_;
+  Replica replica_;
+  ShelfClients shelves_;
+  PartnerMonitor partner_;
+  NodeContext node_;
+  HostFrontEnd& hosts_;
+  Standby standby_;
+  HandoverPolicy handover_policy_;
+  Condition condition_;
+  bool has_unhandled_change_ = false;
+  std::weak_ptr<OperatorTakeover> operator_takeover_;
+  // Set by hand_over(), and reset with handover_veto_ set if the owner refuses.
+  bool is_handover_requested_ = false;
+  Status handover_veto_;
+  // The last epoch that an operator has ended on the home owner.
+  std::optional<Epoch> planned_takeover_epoch_;
+  std::unique_ptr<Ownership> ownership_;
+  Task<> task_;
+};
+
+}  // namespace pairstore

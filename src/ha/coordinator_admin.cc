@@ -1,0 +1,115 @@
+// The Coordinator's operator requests.
+#include "ha/coordinator.h"
+
+namespace pairstore {
+namespace {
+
+// How many detection.peer_timeout periods an operator's request waits for a change of owner.
+constexpr int kRequestTimeoutPeriods = 12;
+
+proto::PoolStatus::ShelfState get_shelf_state(const ShelfReservation& reservation,
+                                              size_t shelf_index) {
+  if (reservation.is_voting(shelf_index)) return proto::PoolStatus::SHELF_STATE_UP;
+  return reservation.get_shelf_state(shelf_index) ? proto::PoolStatus::SHELF_STATE_REPAIRING
+                                                  : proto::PoolStatus::SHELF_STATE_DOWN;
+}
+
+std::string get_message(const Status& status) { return status ? "" : status.error().message; }
+
+}  // namespace
+
+proto::PoolStatus Coordinator::get_status() const {
+  proto::PoolStatus status;
+  if (get_record().epoch() != 0) {
+    *status.mutable_record() = get_record();
+    status.mutable_record()->clear_store_root();
+  }
+  status.set_journal_used_bytes(replica_.get_ring().get_used_bytes());
+  status.set_journal_size_bytes(replica_.get_ring().get_capacity());
+  status.set_is_link_up(partner_.get_status() && !partner_.get_alert());
+  status.set_is_partner_watchdog_up(partner_.is_watchdog_up());
+  status.set_relay_count(hosts_.get_relay_count());
+  status.set_session_count(node_.replica.state.get_sessions().get_session_count());
+  if (!is_serving()) {
+    status.set_takeover_obstacle(get_message(standby_.get_readiness()));
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      status.add_shelves(standby_.get_reader().get_shelf_state(index)
+                             ? proto::PoolStatus::SHELF_STATE_UP
+                             : proto::PoolStatus::SHELF_STATE_DOWN);
+    }
+    return status;
+  }
+
+  status.set_is_serving(true);
+  // An operator relies on in_sync, so it is shown only once it has a majority.
+  if (get_record().mirror_state() == proto::MIRROR_STATE_IN_SYNC && !ownership_->is_in_sync()) {
+    status.mutable_record()->set_mirror_state(proto::MIRROR_STATE_RESYNCING);
+  }
+  status.set_handover_veto(get_message(handover_policy_.check_vetoes(*ownership_)));
+  status.set_duplicate_request_count(ownership_->get_server().get_duplicate_count());
+  const StoreUsage usage = ownership_->get_store().get_usage();
+  status.set_used_bytes(usage.used_bytes);
+  status.set_degraded_bytes(usage.degraded_bytes);
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    status.add_shelves(get_shelf_state(ownership_->get_mailbox().get_reservation(), index));
+  }
+  return status;
+}
+
+Task<Status> Coordinator::hand_over() {
+  if (!is_serving()) {
+    co_return make_error(ErrorCode::kNotOwner, "{} does not serve the pool", node_.get_name());
+  }
+  const Epoch epoch = ownership_->get_epoch();
+  is_handover_requested_ = true;
+  handover_veto_ = {};
+  notify_change();
+
+  const auto is_partner_serving = [&] {
+    const auto& partner = partner_.get_status();
+    return partner && partner->role() == proto::PeerStatus::ROLE_SERVING &&
+           partner->record_epoch() > epoch;
+  };
+  co_await condition_.wait_until(
+      [&] { return is_partner_serving() || (is_serving() && !is_handover_requested_); },
+      kRequestTimeoutPeriods * node_.get_settings().detection.peer_timeout);
+  if (is_partner_serving()) co_return Status();
+  if (!handover_veto_) co_return handover_veto_;
+  co_return make_error(ErrorCode::kTimeout, "{} did not take the pool", node_.get_partner_name());
+}
+
+Task<Result<TakeoverResult>> Coordinator::take_over(const proto::AdminRequest::TakeOver& options) {
+  if (is_serving()) co_return TakeoverResult();
+  if (const auto running = operator_takeover_.lock(); running && !running->result) {
+    co_return make_error(ErrorCode::kUnavailable, "another takeover request is in progress");
+  }
+  const auto takeover = std::make_shared<OperatorTakeover>();
+  takeover->request = {.reason = "requested by an operator",
+                       .from_disk_log = options.from_disk_log(),
+                       .accept_data_loss = options.accept_data_loss()};
+  operator_takeover_ = takeover;
+  notify_change();
+  co_await condition_.wait_until(
+      [&] { return takeover->result.has_value(); },
+      kRequestTimeoutPeriods * node_.get_settings().detection.peer_timeout);
+  if (!takeover->result) {
+    takeover->result = make_error(ErrorCode::kTimeout, "{} could not take the pool in time. {}",
+                                  node_.get_name(), get_message(standby_.get_mailbox_status()));
+  }
+  co_return takeover->result.value_or(TakeoverResult());
+}
+
+Task<Status> Coordinator::test_alert() {
+  const uint64_t previous_count = partner_.get_test_alert_count();
+  partner_.request_test_alert();
+  const bool has_arrived = co_await condition_.wait_until(
+      [&] { return partner_.get_test_alert_count() > previous_count; },
+      node_.get_settings().detection.peer_timeout);
+  if (has_arrived) co_return Status();
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "no test alert from the watchdog of {} reached {}; check that the watchdog "
+                       "is running",
+                       node_.get_partner_name(), node_.get_name());
+}
+
+}  // namespace pairstore

@@ -1,0 +1,103 @@
+#include "ha/disk_log_writer.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "ha/mailbox.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kMaxOutstandingGroupCount = 2;
+constexpr size_t kMaxWritesPerShelf = 8;
+
+}  // namespace
+
+void DiskLogWriter::start(uint64_t start_offset) {
+  is_running_ = true;
+  start_offset_ = durable_offset_ = start_offset;
+  end_offset_ = align_down(start_offset, kBlockSize);
+  group_end_offsets_.clear();
+}
+
+void DiskLogWriter::write_group() {
+  if (!is_running_ || ring_.get_head().offset == std::max(start_offset_, end_offset_) ||
+      group_end_offsets_.size() >= kMaxOutstandingGroupCount) {
+    return;
+  }
+  ring_.pad_to_block(reservation_.get_epoch());
+  end_offset_ = ring_.get_head().offset;
+  group_end_offsets_.push_back(end_offset_);
+  for (size_t index = 0; index < kShelfCount; ++index) send_writes(index);
+}
+
+void DiskLogWriter::retry_failed_writes() {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    ShelfLog& log = shelf_logs_[index];
+    if (!log.has_failed || log.pending_count > 0) continue;
+    log = {.durable_offset = log.durable_offset};
+    send_writes(index);
+  }
+}
+
+void DiskLogWriter::handle_shelf_change(size_t shelf_index) {
+  // The shelf may have restarted with another log disk.
+  shelf_logs_[shelf_index].durable_offset = 0;
+  shelf_logs_[shelf_index].has_failed = true;
+  retry_failed_writes();
+}
+
+void DiskLogWriter::send_writes(size_t shelf_index) {
+  ShelfLog& log = shelf_logs_[shelf_index];
+  if (!is_running_ || log.has_failed || !reservation_.is_voting(shelf_index)) return;
+  const uint64_t first_offset =
+      align_down(std::max(start_offset_, ring_.get_tail().offset), kBlockSize);
+  if (log.durable_offset < first_offset) {
+    // A pending write of an earlier lap could land on top of a newer one.
+    if (log.pending_count > 0) return;
+    log.durable_offset = first_offset;
+  }
+
+  uint64_t offset = log.writes.empty() ? log.durable_offset : log.writes.back().end_offset;
+  while (offset < end_offset_ && log.writes.size() < kMaxWritesPerShelf) {
+    const std::array payload{
+        ring_.get_contiguous_bytes(offset, std::min(end_offset_, offset + kMaxDiskTransferSize))};
+    const ShelfRequest request{.offset = offset % ring_.get_capacity(),
+                               .disk_index = kLogDiskIndex,
+                               .opcode = ShelfOpcode::kWriteDurable};
+    offset += payload[0].size();
+    log.writes.push_back({.end_offset = offset});
+    ++log.pending_count;
+    reservation_.send_request(shelf_index, request, payload,
+                              [this, shelf_index, offset](const Result<ByteSpan>& reply) {
+                                handle_write_reply(shelf_index, offset, reply.has_value());
+                              });
+  }
+}
+
+void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset, bool is_success) {
+  ShelfLog& log = shelf_logs_[shelf_index];
+  --log.pending_count;
+  if (log.has_failed) return;
+  if (!is_success) {
+    record_probe("disk_log.write_failed");
+    log.has_failed = true;
+    return;
+  }
+  std::ranges::find(log.writes, end_offset, &Write::end_offset)->is_complete = true;
+  while (!log.writes.empty() && log.writes.front().is_complete) {
+    log.durable_offset = log.writes.front().end_offset;
+    log.writes.pop_front();
+  }
+  send_writes(shelf_index);
+
+  std::array<uint64_t, kShelfCount> offsets{};
+  std::ranges::transform(shelf_logs_, offsets.begin(), &ShelfLog::durable_offset);
+  const uint64_t majority_offset = get_majority_value(offsets);
+  if (majority_offset <= durable_offset_) return;
+  durable_offset_ = majority_offset;
+  std::erase_if(group_end_offsets_, [this](uint64_t offset) { return offset <= durable_offset_; });
+  on_progress_();
+}
+
+}  // namespace pairstore

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+
+#include "journal/journal_ring.h"
+#include "shelf_client/shelf_reservation.h"
+
+namespace pairstore {
+
+// Copies the journal ring to the three log disks, at the same offsets, with durable writes. Each
+// shelf advances at its own speed, so a slow one needs no queue: it catches up from the ring.
+class DiskLogWriter {
+ public:
+  // on_progress is called when get_durable_offset() has advanced.
+  DiskLogWriter(JournalRing& ring, ShelfReservation& reservation, Callback<> on_progress)
+      : ring_(ring), reservation_(reservation), on_progress_(std::move(on_progress)) {}
+
+  void start(uint64_t start_offset);
+  void stop() { is_running_ = false; }
+  [[nodiscard]] bool is_running() const { return is_running_; }
+
+  // Two shelves hold every live record between start_offset and this offset.
+  [[nodiscard]] uint64_t get_durable_offset() const { return durable_offset_; }
+
+  // Pads the journal to a block boundary and writes it as one group. Does nothing while too many
+  // groups are outstanding, so that groups grow with the load and an idle log never waits.
+  void write_group();
+  // Writes again, from the journal, what a shelf has failed to write.
+  void retry_failed_writes();
+  void handle_shelf_change(size_t shelf_index);
+
+ private:
+  struct Write {
+    uint64_t end_offset;
+    bool is_complete = false;
+  };
+
+  struct ShelfLog {
+    uint64_t durable_offset = 0;
+    std::deque<Write> writes;  // After durable_offset, in order.
+    size_t pending_count = 0;
+    bool has_failed = false;  // writes is void, and no write may start until none is pending.
+  };
+
+  void send_writes(size_t shelf_index);
+  void handle_write_reply(size_t shelf_index, uint64_t end_offset, bool is_success);
+
+  JournalRing& ring_;
+  ShelfReservation& reservation_;
+  Callback<> on_progress_;
+  bool is_running_ = false;
+  uint64_t start_offset_ = 0;
+  uint64_t end_offset_ = 0;  // Of the last group.
+  uint64_t durable_offset_ = 0;
+  std::deque<uint64_t> group_end_offsets_;  // After durable_offset_.
+  std::array<ShelfLog, kShelfCount> shelf_logs_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "ha/host_front_end.h"
+#include "ha/ownership.h"
+
+namespace pairstore {
+
+// Returns a mask with bit i set if disk i of the shelf works.
+uint64_t get_reachable_disks(const std::optional<proto::ShelfState>& state);
+
+// Decides when a serving owner may, and when it should, give its pool to the partner.
+class HandoverPolicy {
+ public:
+  HandoverPolicy(const NodeContext& node, const HostFrontEnd& hosts) : node_(node), hosts_(hosts) {}
+
+  void handle_serving_start();
+  void handle_handover();
+
+  // Fails with the veto against a planned takeover or giveback. It is retryable if it can clear
+  // without an operator.
+  [[nodiscard]] Status check_vetoes(Ownership& ownership) const;
+  // Returns why the pool should be handed over without an operator. Call every heartbeat_interval.
+  std::optional<std::string> find_handover_reason(Ownership& ownership);
+  // True if the owner has lost its shelves, and the partner can take the pool if the owner stops.
+  // Call every heartbeat_interval.
+  bool should_abandon_pool(Ownership& ownership);
+
+ private:
+  // Tracks for how long a condition has held without interruption.
+  class Streak {
+   public:
+    Duration update(bool condition, TimePoint now) {
+      if (!condition || !is_active_) start_time_ = now;
+      is_active_ = condition;
+      return now - start_time_;
+    }
+
+   private:
+    bool is_active_ = false;
+    TimePoint start_time_;
+  };
+
+  const NodeContext& node_;
+  const HostFrontEnd& hosts_;
+  Streak without_veto_;
+  Streak without_hosts_;
+  Streak without_shelves_;
+  int giveback_backoff_factor_ = 1;
+  std::optional<TimePoint> last_giveback_time_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "pool/pool_server.h"
+
+namespace pairstore {
+
+// The hosts' connections, as the coordinator sees them.
+class HostFrontEnd : public ReplySink {
+ public:
+  // Announces the epoch, and passes requests to server until stop_serving().
+  virtual void start_serving(PoolServer& server, const proto::OwnerAnnouncement& announcement) = 0;
+  virtual void stop_serving() = 0;
+  virtual void set_offline_reason(const std::string& reason) = 0;
+
+  // The hosts that have reached this controller directly within detection.host_timeout.
+  [[nodiscard]] virtual size_t get_host_count() const = 0;
+  // The hosts that use this controller to reach its partner.
+  [[nodiscard]] virtual size_t get_relay_count() const = 0;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,147 @@
+#include "ha/journal_recovery.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "base/test_hooks.h"
+#include "ha/mailbox_quorum.h"
+#include "io/condition.h"
+#include "journal/position_encoding.h"
+
+namespace pairstore {
+namespace {
+
+constexpr uint64_t kScanBytesPerYield = 4 * kMiB;
+constexpr uint64_t kFirstReadSize = 64 * kKiB;
+constexpr Duration kVotePollInterval = std::chrono::milliseconds(1);
+
+// The chain of records on one log disk.
+struct LogCopy {
+  explicit LogCopy(uint64_t capacity) : memory(capacity), ring(memory.get_bytes()) {}
+
+  UninitializedBytes memory;
+  JournalRing ring;
+  uint64_t disk_id = 0;  // Set once the whole chain has been read.
+};
+
+// Returns true if more bytes could extend the chain.
+bool extend_over_records(JournalRing& ring, uint64_t end_offset) {
+  while (true) {
+    const auto record = ring.extend_chain(end_offset);
+    if (!record)
+      return record.error() == ChainEnd::kIncomplete && end_offset < ring.get_offset_limit();
+  }
+}
+
+Task<> read_log_disk(Clock& clock, Duration vote_timeout, ShelfReservation& reservation,
+                     size_t shelf_index, LogCopy& copy) {
+  // The third shelf answers a moment after the majority, and may hold the only undamaged copy.
+  const TimePoint deadline = clock.get_time() + vote_timeout;
+  while (!reservation.is_voting(shelf_index)) {
+    if (clock.get_time() >= deadline) co_return;
+    co_await sleep_for(clock, kVotePollInterval);
+  }
+
+  const uint64_t disk_id = reservation.get_log_disk_id(shelf_index);
+  JournalRing& ring = copy.ring;
+  const uint64_t start_offset = ring.get_head().offset;
+  uint64_t offset = align_down(start_offset, kBlockSize);
+  uint64_t max_length = kFirstReadSize;
+  while (extend_over_records(ring, offset)) {
+    const uint64_t length =
+        ring.get_contiguous_bytes(offset, std::min(offset + max_length, ring.get_offset_limit()))
+            .size();
+    const ShelfRequest request{.offset = offset % ring.get_capacity(),
+                               .length = static_cast<uint32_t>(length),
+                               .disk_index = kLogDiskIndex,
+                               .opcode = ShelfOpcode::kRead};
+    Completion<Result<ByteSpan>> completion;
+    reservation.send_request(shelf_index, request, {}, completion.make_callback());
+    const Result<ByteSpan> bytes = co_await completion;
+    if (!bytes || bytes->size() != length) co_return;
+    const uint64_t first_offset = std::max(offset, start_offset);
+    PAIRSTORE_CHECK(ring.store_bytes(first_offset, bytes->subspan(first_offset - offset)));
+    offset += length;
+    max_length = kMaxDiskTransferSize;
+  }
+  copy.disk_id = disk_id;
+}
+
+Status check_log_majority(const proto::MailboxRecord& record, const std::deque<LogCopy>& copies) {
+  size_t readable_count = 0;
+  size_t valid_count = 0;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (copies[index].disk_id == 0) continue;
+    ++readable_count;
+    if (is_log_disk_valid(record, index, copies[index].disk_id)) ++valid_count;
+  }
+  if (valid_count >= kShelfMajority) return {};
+  if (valid_count == readable_count) {
+    return make_error(ErrorCode::kUnavailable, "fewer than two log disks are readable");
+  }
+  record_probe("recovery.log_disks_replaced");
+  return make_error(ErrorCode::kDataLoss,
+                    "the disk log may have a gap: only {} of the original log disks can be read; "
+                    "start {} with its journal, or run `pairstore takeover {} --accept-data-loss`",
+                    valid_count, record.current_owner(), record.current_owner());
+}
+
+// Replaces the records of ring after the tail of source with those of source.
+Task<> copy_chain(Clock& clock, const JournalRing& source, JournalRing& ring) {
+  ring.truncate_suffix(source.get_tail());
+  const uint64_t end_offset = std::min(source.get_head().offset, ring.get_offset_limit());
+  for (uint64_t offset = source.get_tail().offset; offset < end_offset;) {
+    const ByteSpan bytes =
+        source.get_contiguous_bytes(offset, std::min(end_offset, offset + kScanBytesPerYield));
+    PAIRSTORE_CHECK(ring.store_bytes(offset, bytes));
+    offset += bytes.size();
+    extend_over_records(ring, offset);
+    co_await yield_to_event_loop(clock);
+  }
+}
+
+}  // namespace
+
+Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint) {
+  ring.reset(checkpoint);
+  for (uint64_t end_offset = checkpoint.offset + kScanBytesPerYield;
+       extend_over_records(ring, end_offset); end_offset += kScanBytesPerYield) {
+    co_await yield_to_event_loop(clock);
+  }
+}
+
+Task<Status> merge_disk_log(Clock& clock, const Settings& settings, JournalRing& ring,
+                            ShelfReservation& reservation, const proto::MailboxRecord& record) {
+  const JournalPosition committed = decode_position(record.committed());
+  const JournalPosition log_start =
+      std::max(decode_position(record.disk_log_start()), ring.get_tail());
+  if (!ring.contains(log_start)) {
+    record_probe("recovery.gap_before_disk_log");
+    co_return Status();
+  }
+
+  std::deque<LogCopy> copies;
+  std::vector<Task<>> reads;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    LogCopy& copy = copies.emplace_back(ring.get_capacity());
+    copy.ring.reset(log_start);
+    reads.push_back(
+        read_log_disk(clock, settings.detection.heartbeat_interval, reservation, index, copy));
+  }
+  for (const Task<>& read : reads) co_await read;
+
+  // A chain without the committed position belongs to an abandoned epoch, however high that is.
+  const auto get_rank = [&](const JournalRing& chain) {
+    return std::pair(committed <= log_start || chain.contains(committed), chain.get_head());
+  };
+  const JournalRing& newest = std::ranges::max_element(copies, {}, [&](const LogCopy& copy) {
+                                return get_rank(copy.ring);
+                              })->ring;
+  if (get_rank(newest) > get_rank(ring)) {
+    record_probe("recovery.adopted_disk_log");
+    co_await copy_chain(clock, newest, ring);
+  }
+  co_return check_log_majority(record, copies);
+}
+
+}  // namespace pairstore

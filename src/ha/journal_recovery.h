@@ -1,0 +1,20 @@
+// Finds the end of a pool's journal when no running controller knows it.
+#pragma once
+
+#include "base/task.h"
+#include "journal/journal_ring.h"
+#include "protocol/mailbox.pb.h"
+#include "shelf_client/shelf_reservation.h"
+
+namespace pairstore {
+
+// Resets ring to checkpoint, and extends it over the chain of records in its memory.
+Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint);
+
+// Completes a scanned ring from the disk log of a record that is not in_sync. On success, the ring
+// has every committed record if it contains record.committed(). Fails if fewer than two valid log
+// disks could be read, after merging those that could: with kDataLoss if one has been replaced.
+Task<Status> merge_disk_log(Clock& clock, const Settings& settings, JournalRing& ring,
+                            ShelfReservation& reservation, const proto::MailboxRecord& record);
+
+}  // namespace pairstore

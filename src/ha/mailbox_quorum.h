@@ -1,0 +1,46 @@
+// Decides which shelves vote, and which mailbox record they elect.
+#pragma once
+
+#include <bitset>
+
+#include "journal/journal_region.h"
+#include "protocol/mailbox.pb.h"
+#include "protocol/shelf.pb.h"
+
+namespace pairstore {
+
+inline constexpr uint32_t kMailboxFormatVersion = 1;
+
+// By shelf: its reply, or nullopt if it has not answered.
+using ShelfStates = std::array<std::optional<proto::ShelfState>, kShelfCount>;
+
+struct MailboxQuorum {
+  // The newest record. For a pool that has never been served, its initial record, with epoch 0.
+  proto::MailboxRecord record;
+  std::bitset<kShelfCount> voters;
+};
+
+inline RecordVersion get_record_version(const proto::MailboxRecord& record) {
+  return {.epoch = record.epoch(), .version = record.version()};
+}
+
+// False for a log disk that was replaced, and so may lack records that its shelf has acknowledged.
+inline bool is_log_disk_valid(const proto::MailboxRecord& record, size_t shelf_index,
+                              uint64_t disk_id) {
+  const auto index = static_cast<int>(shelf_index);
+  return index < record.log_disk_ids_size() && record.log_disk_ids(index) == disk_id;
+}
+
+// An absent or malformed record gives one with version 0.
+proto::MailboxRecord decode_mailbox_record(const proto::ShelfState& state);
+
+// Fails with kUnavailable if fewer than two shelves vote. known_versions is what the shelves held
+// before they were asked.
+Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfStates& states,
+                                          ShelfVersions known_versions);
+
+// Raises known_versions to what the shelf holds, and to what its record says of the others.
+void update_known_versions(ShelfVersions& known_versions, size_t shelf_index,
+                           const proto::MailboxRecord& record);
+
+}  // namespace pairstore

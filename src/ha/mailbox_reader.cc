@@ -1,0 +1,83 @@
+#include "ha/mailbox_reader.h"
+
+#include <algorithm>
+
+namespace pairstore {
+namespace {
+
+// Bounds the requests that accumulate at a slow shelf.
+constexpr size_t kMaxPendingCount = 64;
+
+struct ReadRound {
+  ShelfStates states;
+  size_t pending_count = 0;
+};
+
+}  // namespace
+
+MailboxReader::MailboxReader(Clock& clock, const PoolLocator& pool, ShelfClients& shelves,
+                             ShelfVersions& known_versions)
+    : pool_(pool),
+      shelves_(shelves),
+      known_versions_(known_versions),
+      reply_condition_(clock),
+      tick_timer_(clock, pool.get_settings().detection.heartbeat_interval, [this] {
+        for (ShelfView& view : views_) {
+          view.heartbeat_silence.add_tick(pool_.get_settings().detection.heartbeat_interval);
+        }
+      }) {}
+
+Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
+  const ShelfVersions versions_before_read = known_versions_;
+  const auto round = std::make_shared<ReadRound>();
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    ShelfClient& shelf = *shelves_[index];
+    if ((!shelf.is_connected() && !shelf.is_starting()) ||
+        views_[index].pending_count >= kMaxPendingCount) {
+      handle_reply(index, std::nullopt);
+      continue;
+    }
+    ++views_[index].pending_count;
+    ++round->pending_count;
+    shelf.send_request({.opcode = ShelfOpcode::kInspect}, {},
+                       [this, round, index](const Result<ByteSpan>& reply) {
+                         --views_[index].pending_count;
+                         --round->pending_count;
+                         if (reply) round->states[index] = parse_message<proto::ShelfState>(*reply);
+                         handle_reply(index, round->states[index]);
+                         reply_condition_.notify_all();
+                       });
+  }
+
+  while (true) {
+    Result<MailboxQuorum> quorum = find_mailbox_quorum(pool_, round->states, versions_before_read);
+    if (quorum) co_return std::move(quorum->record);
+    if (round->pending_count == 0) co_return forward_error(quorum);
+    co_await reply_condition_.wait();
+  }
+}
+
+bool MailboxReader::is_owner_silent() const {
+  return std::cmp_greater_equal(std::ranges::count(views_, true, &ShelfView::is_owner_silent),
+                                kShelfMajority);
+}
+
+void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfState> state) {
+  ShelfView& view = views_[shelf_index];
+  if (!state || !view.state || state->heartbeat_count() != view.state->heartbeat_count()) {
+    view.heartbeat_silence.record_activity();
+  }
+  view.is_owner_silent =
+      view.heartbeat_silence.has_exceeded(pool_.get_settings().detection.peer_timeout);
+  if (state) update_known_versions(known_versions_, shelf_index, decode_mailbox_record(*state));
+  view.state = std::move(state);
+}
+
+Task<Result<proto::MailboxRecord>> read_mailbox_record(Runtime& runtime, PoolLocator pool) {
+  ShelfClients shelves = connect_to_shelves(runtime, pool, std::nullopt);
+  ShelfVersions known_versions;
+  MailboxReader reader(runtime, pool, shelves, known_versions);
+  co_return co_await reader.read_record();
+}
+
+}  // namespace pairstore

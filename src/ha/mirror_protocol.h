@@ -1,0 +1,24 @@
+// The mirror connection. After a proto::MirrorStart, the owner sends kMirrorAppend frames, and the
+// partner answers each batch of them with one kMirrorAck.
+#pragma once
+
+#include "journal/record.h"
+
+namespace pairstore {
+
+// Followed by bytes of the journal, which need not end with a record.
+struct MirrorAppend {
+  uint64_t offset;
+  uint64_t check_id;
+  JournalPosition committed;
+  JournalPosition checkpoint;  // The partner may free the records up to here.
+};
+static_assert(FixedLayout<MirrorAppend> && sizeof(MirrorAppend) == 80);
+
+struct MirrorAck {
+  uint64_t head_offset;  // The end of the last record that the partner has verified.
+  uint64_t check_id;
+};
+static_assert(FixedLayout<MirrorAck> && sizeof(MirrorAck) == 16);
+
+}  // namespace pairstore

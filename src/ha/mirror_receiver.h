@@ -1,0 +1,44 @@
+#pragma once
+
+#include "ha/replica.h"
+#include "protocol/connection.h"
+#include "protocol/pair.pb.h"
+
+namespace pairstore {
+
+// The partner's end of one mirror connection. It verifies and indexes each record as it arrives, so
+// that a takeover has nothing to replay. Once it is destroyed, the owner can neither commit through
+// the mirror nor confirm a read with it.
+class MirrorReceiver {
+ public:
+  // on_change is called when the MirrorStart has arrived and when the connection closes.
+  MirrorReceiver(Clock& clock, Replica& replica, std::unique_ptr<Connection> connection,
+                 Callback<> on_change);
+
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] bool is_ready_to_accept() const { return has_start_ && !is_closed_; }
+
+  // Fails unless record, read after is_ready_to_accept(), authorizes this connection.
+  [[nodiscard]] Status check_start(const proto::MailboxRecord& record) const;
+  // Starts to change the replica. Requires check_start(), and that no other receiver is accepted.
+  Status accept();
+  void refuse(const Error& error);
+
+ private:
+  void handle_frame(FrameType type, ByteSpan body);
+  Status handle_start(FrameType type, ByteSpan body);
+  Status handle_append(FrameType type, ByteSpan body);
+  void send_acknowledgement();
+
+  Replica& replica_;
+  std::unique_ptr<Connection> connection_;
+  Callback<> on_change_;
+  std::unique_ptr<Timer> acknowledgement_timer_;
+  proto::MirrorStart start_;
+  bool has_start_ = false;
+  bool is_closed_ = false;
+  uint64_t received_offset_ = 0;
+  uint64_t check_id_ = 0;
+};
+
+}  // namespace pairstore

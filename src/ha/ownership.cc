@@ -1,0 +1,110 @@
+#include "ha/ownership.h"
+
+namespace pairstore {
+namespace {
+
+proto::Reservation make_reservation(const NodeContext& node) {
+  proto::Reservation reservation;
+  reservation.set_holder(node.get_name());
+  reservation.set_holder_incarnation(node.incarnation);
+  reservation.set_home_owner(node.is_home_owner() ? node.get_name() : node.get_partner_name());
+  return reservation;
+}
+
+}  // namespace
+
+Ownership::Ownership(const NodeContext& node, Callback<> on_end)
+    : node_(node),
+      on_end_(std::move(on_end)),
+      quiesce_condition_(node.runtime),
+      mailbox_(node.runtime, node.pool, node.shelves, node.replica.journal, make_reservation(node),
+               {.on_shelf_change = [this](size_t index) { handle_shelf_change(index); },
+                .on_check_confirmed = [this] { handle_replication_progress(); },
+                .on_failure = [this](const Error& error) { end_epoch(error); }}) {}
+
+Task<Status> Ownership::open_store() {
+  store_ = create_store({
+      .runtime = node_.runtime,
+      .disks = mailbox_.get_reservation(),
+      .pool = node_.pool,
+      .logger = node_.logger,
+      .request_checkpoint = [this] { request_checkpoint(); },
+      .commit_root = [this](std::string root) { return commit_store_root(std::move(root)); },
+  });
+  return store_->open(mailbox_.get_record().store_root());
+}
+
+void Ownership::start_serving(ReplySink& reply_sink) {
+  replicator_ = std::make_unique<Replicator>(
+      node_, mailbox_,
+      Replicator::Callbacks{.on_progress = [this] { handle_replication_progress(); },
+                            .on_mirror_loss = [this] { request_checkpoint(); }});
+  server_ = std::make_unique<PoolServer>(PoolServer::Dependencies{
+      .clock = node_.runtime,
+      .pool = node_.pool,
+      .epoch = get_epoch(),
+      .state = node_.replica.state,
+      .store = *store_,
+      .replication = *replicator_,
+      .reply_sink = reply_sink,
+      .on_failure = [this](const Error& error) { end_epoch(error); },
+  });
+  // Records from before the disk log may have a single usable copy.
+  request_checkpoint();
+}
+
+Task<Status> Ownership::quiesce() {
+  is_quiescing_ = true;
+  server_->set_writes_paused(true);
+  const auto is_committed = [this] {
+    return node_.replica.committed == node_.replica.get_ring().get_head();
+  };
+  co_await quiesce_condition_.wait_until([&] { return is_committed() || !is_in_sync(); },
+                                         node_.get_settings().detection.peer_timeout);
+  is_quiescing_ = false;
+  if (is_committed() && is_in_sync()) co_return Status();
+  server_->set_writes_paused(false);
+  co_return make_error(ErrorCode::kUnavailable, "the mirror on {} has stopped acknowledging",
+                       node_.get_partner_name());
+}
+
+void Ownership::handle_partner_change() {
+  if (replicator_) replicator_->handle_partner_change();
+  if (const auto& partner = node_.partner.get_status();
+      partner && partner->record_epoch() > get_epoch()) {
+    end_epoch({.code = ErrorCode::kReservationConflict,
+               .message = fmt::format("{} reports epoch {}", node_.get_partner_name(),
+                                      partner->record_epoch())});
+  }
+}
+
+void Ownership::end_epoch(const Error& cause) {
+  if (end_cause_) return;
+  end_cause_ = cause;
+  on_end_();
+}
+
+void Ownership::handle_shelf_change(size_t shelf_index) {
+  if (mailbox_.is_repairing(shelf_index)) {
+    node_.logger.log_warning("{} has an empty or rolled-back disk; repairing it",
+                             node_.shelves[shelf_index]->get_name());
+    request_checkpoint();
+  }
+  if (store_) store_->handle_disk_state_change();
+  if (replicator_) replicator_->handle_shelf_change(shelf_index);
+}
+
+void Ownership::handle_replication_progress() {
+  if (server_) server_->handle_replication_progress();
+  if (is_quiescing_) quiesce_condition_.notify_all();
+}
+
+void Ownership::request_checkpoint() {
+  if (server_) server_->request_checkpoint();
+}
+
+Task<> Ownership::commit_store_root(std::string root) {
+  return replicator_->commit_checkpoint(node_.replica.get_ring().get_tail(), std::move(root));
+}
+
+}  // namespace pairstore

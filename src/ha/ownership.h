@@ -1,0 +1,51 @@
+#pragma once
+
+#include "ha/replicator.h"
+#include "pool/pool_server.h"
+
+namespace pairstore {
+
+// Everything that a controller holds under one epoch of a pool. Destroying it stops all of the
+// epoch's activity, and leaves the replica consistent.
+class Ownership {
+ public:
+  // Starts to reserve a new epoch. on_end is called when the Ownership is to be destroyed.
+  Ownership(const NodeContext& node, Callback<> on_end);
+
+  // These two require that the mailbox's record has a majority under this epoch.
+  Task<Status> open_store();
+  // Also requires an open store and an indexed replica.
+  void start_serving(ReplySink& reply_sink);
+
+  // Stops admitting writes and waits until both journals are identical. On failure, writes resume.
+  Task<Status> quiesce();
+  void handle_partner_change();
+  // Only the first cause counts.
+  void end_epoch(const Error& cause);
+
+  [[nodiscard]] const std::optional<Error>& get_end_cause() const { return end_cause_; }
+  [[nodiscard]] bool is_serving() const { return server_ != nullptr; }
+  [[nodiscard]] bool is_in_sync() const { return replicator_ && replicator_->is_in_sync(); }
+  [[nodiscard]] Epoch get_epoch() { return mailbox_.get_reservation().get_epoch(); }
+  [[nodiscard]] Mailbox& get_mailbox() { return mailbox_; }
+  [[nodiscard]] Store& get_store() const { return *store_; }
+  [[nodiscard]] PoolServer& get_server() const { return *server_; }
+
+ private:
+  void handle_shelf_change(size_t shelf_index);
+  void handle_replication_progress();
+  void request_checkpoint();
+  Task<> commit_store_root(std::string root);
+
+  const NodeContext& node_;
+  Callback<> on_end_;
+  std::optional<Error> end_cause_;
+  bool is_quiescing_ = false;
+  Condition quiesce_condition_;
+  Mailbox mailbox_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Replicator> replicator_;
+  std::unique_ptr<PoolServer> server_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "journal/journal_region.h"
+#include "pool/pool_state.h"
+#include "protocol/mailbox.pb.h"
+
+namespace pairstore {
+
+// One controller's copy of a pool's journal. It serves as the mirror while the partner owns the
+// pool and as the journal while this controller does, so a change of roles copies nothing.
+struct Replica {
+  explicit Replica(JournalRegion& region) : journal(region), state(journal.get_ring()) {}
+
+  [[nodiscard]] JournalRing& get_ring() const { return state.get_ring(); }
+
+  JournalRegion& journal;
+  PoolState state;
+  // This process has owned or mirrored the pool, and state reflects the ring's live records.
+  bool is_indexed = false;
+  // If is_indexed: a position in the ring that is known to be committed.
+  JournalPosition committed;
+};
+
+}  // namespace pairstore

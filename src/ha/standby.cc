@@ -1,0 +1,175 @@
+#include "ha/standby.h"
+
+#include "base/test_hooks.h"
+#include "ha/journal_recovery.h"
+#include "journal/position_encoding.h"
+
+namespace pairstore {
+namespace {
+
+// A failure that only an operator or a returning shelf can clear is retried after this many
+// detection.peer_timeout periods.
+constexpr int kPersistentFailureRetryPeriods = 3;
+constexpr int kBackoffsPerHeartbeat = 4;
+
+Status make_starting_error() {
+  return make_error(ErrorCode::kUnavailable, "the controller is starting");
+}
+
+}  // namespace
+
+Standby::Standby(const NodeContext& node, Callback<> on_change)
+    : node_(node),
+      on_change_(std::move(on_change)),
+      reader_(node.runtime, node.pool, node.shelves, node.replica.journal.get_shelf_versions()),
+      mailbox_status_(make_starting_error()),
+      readiness_(make_starting_error()),
+      next_attempt_time_(node.runtime.get_time()) {}
+
+void Standby::add_mirror_connection(std::unique_ptr<Connection> connection) {
+  waiting_receiver_ = std::make_unique<MirrorReceiver>(
+      node_.runtime, node_.replica, std::move(connection), [this] { on_change_(); });
+}
+
+Task<> Standby::poll_mailbox() {
+  std::unique_ptr<MirrorReceiver> receiver;
+  if (waiting_receiver_ && waiting_receiver_->is_ready_to_accept())
+    receiver.swap(waiting_receiver_);
+
+  Result<proto::MailboxRecord> record = co_await reader_.read_record();
+  if (!record) {
+    readiness_ = mailbox_status_ = forward_error(record);
+    if (receiver) receiver->refuse(record.error());
+    co_return;
+  }
+  if (receiver) accept_mirror(std::move(receiver), *record);
+  // The record becomes visible to the partner only together with its evaluation.
+  Status readiness = co_await evaluate_readiness(*record);
+  readiness_ = std::move(readiness);
+  mailbox_status_ = {};
+  if (record->epoch() != record_.epoch()) deferral_deadline_.reset();
+  record_ = std::move(*record);
+}
+
+std::optional<TakeoverRequest> Standby::decide_takeover() {
+  if (node_.runtime.get_time() < next_attempt_time_) return std::nullopt;
+  const bool is_retry =
+      takeover_error_ && mailbox_status_ && check_takeover_allowed(node_, record_, {});
+  if (!readiness_ && !is_retry) return std::nullopt;
+  auto reason = record_.current_owner() == node_.get_name() ? find_reason_as_owner()
+                                                            : find_reason_as_partner();
+  if (!reason) return std::nullopt;
+  return TakeoverRequest{.reason = std::move(*reason), .observed_epoch = record_.epoch()};
+}
+
+Duration Standby::get_poll_delay() const {
+  const Duration interval = node_.get_settings().detection.heartbeat_interval;
+  const Duration backoff = next_attempt_time_ - node_.runtime.get_time();
+  return backoff > Duration::zero() ? std::min(backoff, interval) : interval;
+}
+
+void Standby::stop_mirroring() {
+  receiver_.reset();
+  waiting_receiver_.reset();
+}
+
+void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Error& cause) {
+  const Settings::Detection& detection = node_.get_settings().detection;
+  scanned_checkpoint_.reset();
+  deferral_deadline_.reset();
+  takeover_error_.reset();
+  if (record) {
+    record_ = *record;
+    readiness_ = {};
+  }
+
+  Duration delay{
+      node_.runtime.generate_random() %
+      static_cast<uint64_t>((detection.heartbeat_interval / kBackoffsPerHeartbeat).count())};
+  if (!cause.is_retryable() && cause.code != ErrorCode::kReservationConflict) {
+    takeover_error_ = cause;
+    readiness_ = std::unexpected(cause);
+    delay += kPersistentFailureRetryPeriods * detection.peer_timeout;
+  }
+  next_attempt_time_ = node_.runtime.get_time() + delay;
+}
+
+std::optional<std::string_view> Standby::find_partner_failure() const {
+  if (const auto alert = node_.partner.get_alert()) return alert;
+  if (node_.partner.find_standby_status(record_.epoch()) != nullptr)
+    return "it does not serve the pool";
+  const auto& status = node_.partner.get_status();
+  if (reader_.is_owner_silent() && (!status || status->role() != proto::PeerStatus::ROLE_SERVING)) {
+    return "its heartbeats have stopped";
+  }
+  return std::nullopt;
+}
+
+void Standby::accept_mirror(std::unique_ptr<MirrorReceiver> receiver,
+                            const proto::MailboxRecord& record) {
+  if (receiver->is_closed()) return;
+  Status status = receiver->check_start(record);
+  if (status) {
+    receiver_.reset();
+    scanned_checkpoint_.reset();
+    status = receiver->accept();
+  }
+  if (status) {
+    receiver_ = std::move(receiver);
+    takeover_error_.reset();
+    next_attempt_time_ = node_.runtime.get_time();
+  } else {
+    receiver->refuse(status.error());
+  }
+}
+
+Task<Status> Standby::evaluate_readiness(const proto::MailboxRecord& record) {
+  if (Status status = check_takeover_allowed(node_, record, {}); !status) co_return status;
+  if (takeover_error_) co_return std::unexpected(*takeover_error_);
+  if (record.mirror_state() != proto::MIRROR_STATE_IN_SYNC || node_.replica.is_indexed)
+    co_return Status();
+
+  const JournalPosition checkpoint = decode_position(record.checkpoint());
+  if (scanned_checkpoint_ != checkpoint) {
+    co_await scan_journal(node_.runtime, node_.replica.get_ring(), checkpoint);
+    scanned_checkpoint_ = checkpoint;
+  }
+  co_return check_journal_complete(node_, record);
+}
+
+std::optional<std::string> Standby::find_reason_as_owner() {
+  if (record_.mirror_state() == proto::MIRROR_STATE_IN_SYNC && !node_.partner.get_alert()) {
+    const TimePoint now = node_.runtime.get_time();
+    if (!deferral_deadline_) deferral_deadline_ = now + node_.get_settings().detection.peer_timeout;
+    const proto::PeerStatus* partner = node_.partner.find_standby_status(record_.epoch());
+    if ((partner == nullptr || !is_preferred_over(*partner)) && now < deferral_deadline_) {
+      record_probe("standby.owner_defers_to_partner");
+      return std::nullopt;
+    }
+  }
+  return "the mailbox names this controller";
+}
+
+std::optional<std::string> Standby::find_reason_as_partner() const {
+  const auto failure = find_partner_failure();
+  if (!failure || record_.epoch() == 0) return std::nullopt;
+  if (const proto::PeerStatus* owner = node_.partner.find_standby_status(record_.epoch())) {
+    const bool is_in_sync = record_.mirror_state() == proto::MIRROR_STATE_IN_SYNC;
+    if (is_in_sync ? !is_preferred_over(*owner) : owner->can_take_pool()) return std::nullopt;
+  }
+  return fmt::format("from {}: {}", node_.get_partner_name(), *failure);
+}
+
+bool Standby::is_preferred_over(const proto::PeerStatus& partner) const {
+  if (!partner.can_take_pool()) return true;
+  // A journal that has stayed in a running process cannot have been rolled back. Between two such
+  // journals the owner is handing over. Between two restarted ones it keeps the pool on a tie.
+  const auto get_rank = [](bool is_indexed, const JournalPosition& head, bool is_owner) {
+    return std::tuple(is_indexed, is_indexed ? JournalPosition() : head, is_indexed != is_owner);
+  };
+  const bool is_owner = record_.current_owner() == node_.get_name();
+  return get_rank(node_.replica.is_indexed, node_.replica.get_ring().get_head(), is_owner) >
+         get_rank(partner.is_journal_indexed(), decode_position(partner.journal_head()), !is_owner);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "ha/mailbox_reader.h"
+#include "ha/mirror_receiver.h"
+#include "ha/takeover.h"
+
+namespace pairstore {
+
+// The role of a controller that does not hold the pool: it follows the mailbox, mirrors the owner,
+// and decides when to take the pool.
+class Standby {
+ public:
+  // on_change is called when poll_mailbox() has work to do.
+  Standby(const NodeContext& node, Callback<> on_change);
+
+  void add_mirror_connection(std::unique_ptr<Connection> connection);
+  // Reads the mailbox, accepts a waiting mirror connection, and evaluates the local journal.
+  Task<> poll_mailbox();
+
+  // Returns a request if the last poll shows that this controller should take the pool now.
+  [[nodiscard]] std::optional<TakeoverRequest> decide_takeover();
+
+  // The time until the next poll is due, if nothing changes.
+  [[nodiscard]] Duration get_poll_delay() const;
+
+  // Step 2 of a takeover.
+  void stop_mirroring();
+  // An epoch of this controller has ended. record is the last one that it wrote, if it served.
+  void resume(const std::optional<proto::MailboxRecord>& record, const Error& cause);
+
+  // The newest record seen. Its epoch is 0 before the first.
+  [[nodiscard]] const proto::MailboxRecord& get_record() const { return record_; }
+  // Fails if the last poll found no shelf majority.
+  [[nodiscard]] const Status& get_mailbox_status() const { return mailbox_status_; }
+  // Fails with the reason why this controller could not take the pool without an operator.
+  [[nodiscard]] const Status& get_readiness() const { return readiness_; }
+  // Describes the evidence that the partner does not serve the pool, if there is any.
+  [[nodiscard]] std::optional<std::string_view> find_partner_failure() const;
+  [[nodiscard]] const MailboxReader& get_reader() const { return reader_; }
+
+ private:
+  void accept_mirror(std::unique_ptr<MirrorReceiver> receiver, const proto::MailboxRecord& record);
+  Task<Status> evaluate_readiness(const proto::MailboxRecord& record);
+  [[nodiscard]] std::optional<std::string> find_reason_as_owner();
+  [[nodiscard]] std::optional<std::string> find_reason_as_partner() const;
+  // Of two running controllers, neither of which serves an in_sync pool, true for the one to take
+  // it.
+  [[nodiscard]] bool is_preferred_over(const proto::PeerStatus& partner) const;
+
+  const NodeContext& node_;
+  Callback<> on_change_;
+  MailboxReader reader_;
+  std::unique_ptr<MirrorReceiver> waiting_receiver_;
+  std::unique_ptr<MirrorReceiver> receiver_;
+  proto::MailboxRecord record_;
+  Status mailbox_status_;
+  Status readiness_;
+  std::optional<JournalPosition> scanned_checkpoint_;
+  // Why the last attempt to take the pool failed, if repeating it is unlikely to help.
+  std::optional<Error> takeover_error_;
+  TimePoint next_attempt_time_;
+  // Until then, an owner that does not serve leaves an in_sync pool to its partner.
+  std::optional<TimePoint> deferral_deadline_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,1 @@
+pairstore_add_library(journal pairstore_protocol)

@@ -1,0 +1,75 @@
+#include "journal/journal_region.h"
+
+#include <atomic>
+
+#include "base/crc32c.h"
+#include "base/test_hooks.h"
+
+namespace pairstore {
+namespace {
+
+constexpr std::array<char, 8> kMagic{'P', 'S', 'J', 'O', 'U', 'R', 'N', 'L'};
+constexpr uint32_t kFormatVersion = 1;
+
+}  // namespace
+
+Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& pool,
+                                          size_t controller_index) {
+  const std::string path = pool.get_pair().controllers[controller_index].directory + "/journal";
+  const uint64_t region_size = pool.get_pair().get_journal_region_size();
+  const uint32_t pool_name_crc = compute_crc32c(view_as_bytes(pool.get_pool().name));
+  auto mapping = runtime.map_file(path, pool.pool_index * region_size, region_size);
+  if (!mapping) return forward_error(mapping);
+  JournalRegion region(std::move(*mapping));
+  Header& header = region.get_header();
+
+  // A changed region size moves every later region into the middle of another pool's ring, so the
+  // first region's header decides for all of them.
+  auto first_block = runtime.map_file(path, 0, kBlockSize);
+  if (!first_block) return forward_error(first_block);
+  const auto& first_header = *reinterpret_cast<const Header*>((*first_block)->get_bytes().data());
+  if (first_header.magic == kMagic && first_header.region_size != 0 &&
+      first_header.region_size != region_size) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has regions of {} bytes, but the cluster file gives {}; restore the "
+                      "pair's journal size and number of pools",
+                      path, first_header.region_size, region_size);
+  }
+
+  if (header.magic != kMagic) {
+    header = {.magic = kMagic,
+              .format_version = kFormatVersion,
+              .pool_name_crc = pool_name_crc,
+              .region_size = region_size,
+              .journal_id = generate_journal_id(runtime)};
+  } else if (header.format_version != kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} has format version {}, but this release reads version {}; run the "
+                      "release that wrote it",
+                      path, header.format_version, kFormatVersion);
+  } else if (header.pool_name_crc != pool_name_crc) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "region {} of {} belongs to another pool than {}; check the directory and "
+                      "the order of pools in the cluster file",
+                      pool.pool_index, path, pool.get_pool().name);
+  } else if (header.boot_id != runtime.get_boot_id() && header.is_closed == 0) {
+    record_probe("journal.distrusted_after_reboot");
+    header.journal_id = generate_journal_id(runtime);
+  }
+  // A crash must not leave the new boot ID beside the distrusted journal ID.
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  header.boot_id = runtime.get_boot_id();
+  header.is_closed = 0;
+  if (const Status status = region.mapping_->sync(kBlockSize); !status) {
+    return forward_error(status);
+  }
+  return region;
+}
+
+Status JournalRegion::close() {
+  if (Status status = mapping_->sync(mapping_->get_bytes().size()); !status) return status;
+  get_header().is_closed = 1;
+  return mapping_->sync(kBlockSize);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <array>
+
+#include "config/cluster_config.h"
+#include "io/runtime.h"
+#include "journal/journal_ring.h"
+
+namespace pairstore {
+
+// Orders mailbox records.
+struct RecordVersion {
+  Epoch epoch = 0;
+  uint64_t version = 0;
+
+  auto operator<=>(const RecordVersion&) const = default;
+};
+
+// By shelf: the newest mailbox record that it is known to have held.
+using ShelfVersions = std::array<RecordVersion, kShelfCount>;
+
+// One pool's part of a controller's journal file: a header block, followed by the ring.
+class JournalRegion {
+ public:
+  // Replaces the journal ID if the region is new, or if the machine has rebooted since the region
+  // was last open and it was not closed.
+  static Result<JournalRegion> open(Runtime& runtime, const PoolLocator& pool,
+                                    size_t controller_index);
+
+  // Syncs the region, after which its ID survives a reboot. The ring must not change afterwards.
+  Status close();
+
+  [[nodiscard]] JournalRing& get_ring() { return ring_; }
+  [[nodiscard]] const JournalRing& get_ring() const { return ring_; }
+  [[nodiscard]] uint64_t get_journal_id() const { return get_header().journal_id; }
+  void set_journal_id(uint64_t journal_id) { get_header().journal_id = journal_id; }
+  // Stored here so that a restarted controller still recognizes a shelf that was rolled back.
+  [[nodiscard]] ShelfVersions& get_shelf_versions() { return get_header().shelf_versions; }
+
+ private:
+  struct Header {
+    std::array<char, 8> magic;
+    uint32_t format_version;
+    uint32_t pool_name_crc;
+    uint64_t region_size;
+    uint64_t journal_id;
+    uint64_t boot_id;
+    uint64_t is_closed;
+    ShelfVersions shelf_versions;
+  };
+  static_assert(FixedLayout<Header> && sizeof(Header) == 96);
+
+  explicit JournalRegion(std::unique_ptr<MappedRegion> mapping)
+      : mapping_(std::move(mapping)), ring_(mapping_->get_bytes().subspan(kBlockSize)) {}
+
+  [[nodiscard]] Header& get_header() const {
+    return *reinterpret_cast<Header*>(mapping_->get_bytes().data());
+  }
+
+  std::unique_ptr<MappedRegion> mapping_;
+  JournalRing ring_;
+};
+
+// Returns a random ID. It is never 0, which stands for no journal.
+inline uint64_t generate_journal_id(Runtime& runtime) { return runtime.generate_random() | 1U; }
+
+}  // namespace pairstore

@@ -1,0 +1,64 @@
+// The journal's record format. docs/formats/journal.md describes it.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/types.h"
+#include "pairstore/error.h"
+
+namespace pairstore {
+
+inline constexpr uint64_t kRecordAlignment = 64;
+
+enum class RecordType : uint8_t {
+  kPadding = 1,   // Skips to a block boundary or to the ring's end. The payload is undefined.
+  kBoundary = 2,  // Ends the records of one checkpoint.
+  kWrite = 3,     // The payload is the data.
+  kZero = 4,
+  kCommand = 5,  // The payload is a proto::JournalCommand.
+  kRefusal = 6,  // A request failed with status. Its duplicates must fail too.
+};
+
+struct RecordHeader {
+  uint32_t crc;  // CRC32C of the rest of the header and, except for kPadding, the payload.
+  uint32_t previous_crc;
+  Lsn lsn;
+  Epoch epoch;
+  ClientId client_id;  // 0 if the record is not a host's request.
+  uint64_t sequence_number;
+  uint64_t volume_offset;
+  uint32_t length;  // Of the zeroed range for kZero, otherwise of the payload.
+  VolumeId volume_id;
+  uint32_t allocation_bytes;  // Pool space reserved for the record until it is checkpointed.
+  uint16_t unanswered_count;  // sequence_number minus the client's first unanswered one.
+  RecordType type;
+  ErrorCode status;
+
+  [[nodiscard]] uint32_t get_payload_size() const { return type == RecordType::kZero ? 0 : length; }
+};
+static_assert(FixedLayout<RecordHeader> && sizeof(RecordHeader) == kRecordAlignment);
+
+constexpr uint64_t get_record_size(uint64_t payload_size) {
+  return sizeof(RecordHeader) + align_up(payload_size, kRecordAlignment);
+}
+
+// The end of a record, which identifies the whole chain up to it. The default is the start of a new
+// pool's journal. Of two chains, the one with the greater end is the newer.
+struct JournalPosition {
+  Epoch epoch = 0;
+  Lsn lsn = 0;
+  uint64_t offset = 0;  // Bytes journaled since the pool was created.
+  uint64_t crc = 0;
+
+  auto operator<=>(const JournalPosition&) const = default;
+};
+static_assert(FixedLayout<JournalPosition> && sizeof(JournalPosition) == 32);
+
+// A record in a JournalRing. payload is valid until the record is truncated.
+struct Record {
+  RecordHeader header;
+  ByteSpan payload;
+  uint64_t payload_offset;
+  JournalPosition end;
+};
+
+}  // namespace pairstore

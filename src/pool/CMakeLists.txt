@@ -1,0 +1,1 @@
+pairstore_add_library(pool pairstore_journal pairstore_store)

@@ -1,0 +1,119 @@
+#include "pool/checkpointer.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "pool/sector_reader.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kMaxPendingReadCount = 64;
+constexpr size_t kBlocksPerYield = 32;
+
+}  // namespace
+
+Checkpointer::Checkpointer(Dependencies dependencies)
+    : dependencies_(std::move(dependencies)),
+      condition_(dependencies_.clock),
+      task_(run_checkpoints()) {}
+
+void Checkpointer::request_checkpoint() {
+  is_requested_ = true;
+  condition_.notify_all();
+}
+
+void Checkpointer::handle_seal() {
+  is_requested_ = false;
+  condition_.notify_all();
+}
+
+void Checkpointer::handle_commit() {
+  if (awaited_commit_offset_ &&
+      dependencies_.replication.get_committed_position().offset >= *awaited_commit_offset_) {
+    awaited_commit_offset_.reset();
+    condition_.notify_all();
+  }
+}
+
+Duration Checkpointer::get_checkpoint_duration() const {
+  if (!start_time_) return last_duration_;
+  return std::max(last_duration_, dependencies_.clock.get_time() - *start_time_);
+}
+
+bool Checkpointer::has_sealed_generation() const {
+  return dependencies_.state.get_generations().size() > 1;
+}
+
+Task<> Checkpointer::run_checkpoints() {
+  co_await yield_to_event_loop(dependencies_.clock);
+  while (true) {
+    co_await condition_.wait_until([this] { return has_sealed_generation() || is_requested_; },
+                                   dependencies_.interval);
+    if (!has_sealed_generation()) {
+      if (!is_requested_ && !dependencies_.state.get_generations().back().has_records) continue;
+      dependencies_.writer.seal_generation();
+    }
+    const TimePoint start_time = start_time_.emplace(dependencies_.clock.get_time());
+    const Status status = co_await checkpoint_oldest_generation();
+    if (!status) {
+      dependencies_.on_failure(status.error());
+      co_return;
+    }
+    last_duration_ = dependencies_.clock.get_time() - start_time;
+    start_time_.reset();
+    dependencies_.on_checkpoint();
+  }
+}
+
+Task<Status> Checkpointer::checkpoint_oldest_generation() {
+  PoolState& state = dependencies_.state;
+  const Generation& generation = state.get_generations().front();
+  const JournalPosition end = generation.end;
+  awaited_commit_offset_ = end.offset;
+  handle_commit();
+  co_await condition_.wait_until([this] { return !awaited_commit_offset_; });
+
+  record_probe("checkpoint.started");
+  CheckpointBatch batch = generation.index.make_batch(state.get_ring());
+  batch.metadata = view_as_bytes(generation.metadata);
+  const Bytes assembled_blocks = co_await assemble_partial_blocks(batch);
+  const Result<std::string> root = co_await dependencies_.store.write_checkpoint(batch);
+  if (!root) co_return forward_error(root);
+
+  record_probe("checkpoint.written");
+  co_await dependencies_.replication.commit_checkpoint(end, *root);
+  record_probe("checkpoint.committed");
+  dependencies_.store.confirm_checkpoint();
+  PAIRSTORE_CHECK(state.release_checkpoint(end));
+  co_return Status();
+}
+
+Task<Bytes> Checkpointer::assemble_partial_blocks(CheckpointBatch& batch) {
+  const auto block_count = static_cast<size_t>(std::ranges::count_if(
+      batch.writes, [](const BlockWrite& write) { return write.data == nullptr; }));
+  Bytes blocks(block_count * kBlockSize);
+  size_t assembled_count = 0;
+  for (BlockWrite& write : batch.writes) {
+    if (write.data != nullptr) continue;
+    co_await condition_.wait_until([this] { return pending_read_count_ < kMaxPendingReadCount; });
+    const auto block = std::span(blocks).subspan(assembled_count++ * kBlockSize, kBlockSize);
+    ++pending_read_count_;
+    read_sectors(dependencies_.state, dependencies_.store,
+                 {.volume_id = write.volume_id,
+                  .offset = write.block_index * kBlockSize,
+                  .length = kBlockSize,
+                  .generation_count = 1,
+                  .blocks = block},
+                 [this, &write, block](const Status& status) {
+                   if (status) write.data = block.data();
+                   --pending_read_count_;
+                   condition_.notify_all();
+                 });
+    if (assembled_count % kBlocksPerYield == 0) co_await yield_to_event_loop(dependencies_.clock);
+  }
+  co_await condition_.wait_until([this] { return pending_read_count_ == 0; });
+  co_return blocks;
+}
+
+}  // namespace pairstore

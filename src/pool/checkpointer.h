@@ -1,0 +1,49 @@
+#pragma once
+
+#include "io/condition.h"
+#include "pool/journal_writer.h"
+
+namespace pairstore {
+
+// Writes each sealed generation to the store, commits the new root and frees the journal.
+class Checkpointer {
+ public:
+  struct Dependencies {
+    Clock& clock;
+    PoolState& state;
+    JournalWriter& writer;
+    Store& store;
+    Replication& replication;
+    Duration interval;
+    Callback<> on_checkpoint;
+    Callback<const Error&> on_failure;  // No checkpoint follows.
+  };
+
+  explicit Checkpointer(Dependencies dependencies);
+
+  // Ensures a checkpoint that starts after this call and covers the whole journal.
+  void request_checkpoint();
+  void handle_seal();
+  void handle_commit();
+
+  // The duration of the last checkpoint, or of the running one if that is longer.
+  [[nodiscard]] Duration get_checkpoint_duration() const;
+
+ private:
+  [[nodiscard]] bool has_sealed_generation() const;
+  Task<> run_checkpoints();
+  Task<Status> checkpoint_oldest_generation();
+  // Assembles the batch's blocks that have no data yet, and returns the memory that holds them.
+  Task<Bytes> assemble_partial_blocks(CheckpointBatch& batch);
+
+  Dependencies dependencies_;
+  bool is_requested_ = false;
+  std::optional<uint64_t> awaited_commit_offset_;
+  size_t pending_read_count_ = 0;
+  std::optional<TimePoint> start_time_;
+  Duration last_duration_{};
+  Condition condition_;
+  Task<> task_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "journal/journal_ring.h"
+#include "store/store.h"
+
+namespace pairstore {
+
+// Where a sector's latest value is: one of the two constants, or a location in the journal ring.
+using SectorRef = uint32_t;
+inline constexpr SectorRef kAbsentSector = 0;
+inline constexpr SectorRef kZeroSector = 1;
+inline constexpr SectorRef kFirstRingSector = 2;
+inline constexpr SectorRef kSectorRefStride = kSectorSize / kRecordAlignment;
+
+using BlockRefs = std::array<SectorRef, kSectorsPerBlock>;
+
+SectorRef make_sector_ref(const JournalRing& ring, uint64_t journal_offset);
+// These two require a ref to a live record.
+uint64_t get_journal_offset(const JournalRing& ring, SectorRef ref);
+const std::byte* get_sector_data(const JournalRing& ring, SectorRef ref);
+
+// The index of the journal records between two boundaries: what one checkpoint will write. Its
+// volume operations precede its zeroed ranges, and those precede its blocks.
+class IndexGeneration {
+ public:
+  // Requires !has_data().
+  void add_volume_operation(VolumeOperation operation) { volume_operations_.push_back(operation); }
+  // first_ref is the first sector's data, or kZeroSector.
+  void add_sectors(VolumeId volume_id, uint64_t first_sector, uint64_t sector_count,
+                   SectorRef first_ref);
+  void add_zeroes(VolumeId volume_id, uint64_t first_sector, uint64_t sector_count);
+
+  [[nodiscard]] bool has_data() const { return !blocks_.empty() || !zeroed_ranges_.empty(); }
+  [[nodiscard]] bool may_free_space() const {
+    return !volume_operations_.empty() || !zeroed_ranges_.empty();
+  }
+
+  // Fills the absent elements of refs that this generation has a value for.
+  void resolve_block(VolumeId volume_id, uint64_t block_index, BlockRefs& refs) const;
+  // Returns the volume whose earlier contents volume_id starts this generation with, or 0 if it
+  // starts empty.
+  [[nodiscard]] VolumeId get_source_volume(VolumeId volume_id) const;
+
+  // Blocks that are not one contiguous range of the ring get null data.
+  [[nodiscard]] CheckpointBatch make_batch(const JournalRing& ring) const;
+
+ private:
+  using BlockKey = std::pair<VolumeId, uint64_t>;
+
+  void add_zeroed_blocks(VolumeId volume_id, uint64_t first_block, uint64_t end_block);
+  [[nodiscard]] bool is_zeroed(const BlockKey& key) const;
+
+  std::vector<VolumeOperation> volume_operations_;
+  absl::btree_map<BlockKey, uint64_t> zeroed_ranges_;  // First block to end block. Disjoint.
+  absl::flat_hash_map<BlockKey, BlockRefs> blocks_;
+};
+
+}  // namespace pairstore

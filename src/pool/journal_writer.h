@@ -1,0 +1,35 @@
+#pragma once
+
+#include "pool/pool_state.h"
+#include "pool/replication.h"
+
+namespace pairstore {
+
+// Appends the owner's records: each goes to the ring, the pool's state and replication. Ends a
+// generation when it has reached the size of a checkpoint.
+class JournalWriter {
+ public:
+  JournalWriter(PoolState& state, Replication& replication, Epoch epoch, Callback<> on_seal);
+
+  // The space that requests may still use.
+  [[nodiscard]] uint64_t get_available_bytes() const;
+  // If false, a sealed generation exists, whose checkpoint will free space.
+  [[nodiscard]] bool has_space(uint64_t payload_size) const;
+
+  // These return the result of the record's request, and require has_space().
+  Status append_record(RecordHeader header, ByteSpan payload);
+  Status append_command(RecordHeader header, const proto::JournalCommand& command);
+
+  // Requires that no sealed generation exists.
+  void seal_generation();
+
+ private:
+  PoolState& state_;
+  JournalRing& ring_;
+  Replication& replication_;
+  Epoch epoch_;
+  uint64_t generation_size_;
+  Callback<> on_seal_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "pool/write_path.h"
+
+namespace pairstore {
+
+// Serves a pool's host requests for the duration of one epoch.
+class PoolServer {
+ public:
+  struct Dependencies {
+    Clock& clock;
+    PoolLocator pool;
+    Epoch epoch;
+    PoolState& state;
+    Store& store;
+    Replication& replication;
+    ReplySink& reply_sink;
+    Callback<const Error&> on_failure;  // The store cannot write a checkpoint.
+  };
+
+  explicit PoolServer(Dependencies dependencies);
+
+  // Returns an error if the frame violates the protocol, whatever the pool's state.
+  static Status validate_request(const HostRequest& request, ByteSpan payload);
+
+  // Requires a valid request. payload need not outlive the call.
+  void handle_request(const RequestContext& context, ByteSpan payload);
+  // The committed position or the confirmed check ID has advanced.
+  void handle_replication_progress();
+
+  void request_checkpoint() { checkpointer_.request_checkpoint(); }
+  void set_writes_paused(bool is_paused) { write_path_.set_paused(is_paused); }
+  [[nodiscard]] uint64_t get_duplicate_count() const { return write_path_.get_duplicate_count(); }
+
+ private:
+  void handle_read(const RequestContext& context);
+  void handle_query(const RequestContext& context, ByteSpan payload);
+
+  PoolState& state_;
+  Store& store_;
+  ReplyQueue replies_;
+  JournalWriter writer_;
+  Checkpointer checkpointer_;
+  WritePath write_path_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,161 @@
+#include "pool/pool_state.h"
+
+#include <algorithm>
+
+#include "protocol/frame.h"
+
+namespace pairstore {
+namespace {
+
+constexpr uint32_t kMetadataFormatVersion = 1;
+
+Status make_malformed_record_error(const Record& record) {
+  return make_error(ErrorCode::kCorruption, "journal record {} is malformed", record.header.lsn);
+}
+
+}  // namespace
+
+Status PoolState::load_checkpoint(ByteSpan metadata) {
+  const auto message = parse_message<proto::PoolMetadata>(metadata);
+  if (!message) return make_error(ErrorCode::kCorruption, "the checkpoint's metadata is malformed");
+  if (!metadata.empty() && message->format_version() != kMetadataFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the checkpoint has metadata version {}, but this release reads version {}",
+                      message->format_version(), kMetadataFormatVersion);
+  }
+  catalog_.load(*message);
+  sessions_.load(*message);
+  generations_.clear();
+  generations_.push_back({.begin_offset = ring_.get_tail().offset});
+  checkpoint_metadata_ = view_as_text(metadata);
+  allocation_bytes_ = 0;
+  read_barrier_offset_ = 0;
+  return {};
+}
+
+Status PoolState::apply_record(const Record& record) {
+  const RecordHeader& header = record.header;
+  if (header.type == RecordType::kPadding) return {};
+  if (header.type == RecordType::kBoundary) {
+    seal_generation(record.end);
+    return {};
+  }
+  generations_.back().has_records = true;
+  if (header.type != RecordType::kWrite) read_barrier_offset_ = record.end.offset;
+  Status status = apply_effect(record);
+  sessions_.record_result(header.client_id, header.sequence_number,
+                          header.sequence_number - header.unanswered_count,
+                          status ? ErrorCode::kOk : status.error().code);
+  return status;
+}
+
+bool PoolState::release_checkpoint(const JournalPosition& checkpoint) {
+  if (checkpoint == ring_.get_tail()) return true;
+  const auto open_generation = std::prev(generations_.end());
+  const auto last =
+      std::ranges::find(generations_.begin(), open_generation, checkpoint, &Generation::end);
+  if (last == open_generation) return false;
+  checkpoint_metadata_ = std::move(last->metadata);
+  ring_.truncate_prefix(checkpoint);
+  while (generations_.front().begin_offset < ring_.get_tail().offset) {
+    allocation_bytes_ -= generations_.front().allocation_bytes;
+    generations_.pop_front();
+  }
+  return true;
+}
+
+bool PoolState::is_volume_operation(const proto::Command& command) {
+  return command.has_delete_volume();
+}
+
+Status PoolState::apply_effect(const Record& record) {
+  switch (record.header.type) {
+    case RecordType::kWrite:
+    case RecordType::kZero:
+      return apply_block_record(record);
+    case RecordType::kCommand:
+      return apply_command(record);
+    case RecordType::kRefusal:
+      return make_error(record.header.status, "{}", describe_error_code(record.header.status));
+    default:
+      return make_malformed_record_error(record);
+  }
+}
+
+Status PoolState::apply_block_record(const Record& record) {
+  const RecordHeader& header = record.header;
+  if (!catalog_.check_range(header.volume_id, header.volume_offset, header.length)) {
+    return make_malformed_record_error(record);
+  }
+  Generation& generation = generations_.back();
+  const uint64_t first_sector = header.volume_offset / kSectorSize;
+  const uint64_t sector_count = header.length / kSectorSize;
+  if (header.type == RecordType::kWrite) {
+    generation.index.add_sectors(header.volume_id, first_sector, sector_count,
+                                 make_sector_ref(ring_, record.payload_offset));
+  } else {
+    generation.index.add_zeroes(header.volume_id, first_sector, sector_count);
+  }
+  generation.allocation_bytes += header.allocation_bytes;
+  allocation_bytes_ += header.allocation_bytes;
+  return {};
+}
+
+Status PoolState::apply_command(const Record& record) {
+  const auto command = parse_message<proto::JournalCommand>(record.payload);
+  if (!command) return make_malformed_record_error(record);
+  switch (command->operation_case()) {
+    case proto::JournalCommand::kHostCommand:
+      return apply_host_command(command->host_command(), record.header.client_id);
+    case proto::JournalCommand::kOpenSession:
+      return sessions_.open_session(command->open_session(), record.header.epoch);
+    case proto::JournalCommand::kExpireClientId:
+      sessions_.close_session(command->expire_client_id());
+      return {};
+    case proto::JournalCommand::OPERATION_NOT_SET:
+      break;
+  }
+  return make_malformed_record_error(record);
+}
+
+Status PoolState::apply_host_command(const proto::Command& command, ClientId client_id) {
+  IndexGeneration& index = generations_.back().index;
+  if (is_volume_operation(command) && index.has_data()) {
+    return make_error(ErrorCode::kCorruption, "a volume operation lacks its boundary record");
+  }
+  switch (command.operation_case()) {
+    case proto::Command::kFenceEarlierSessions:
+      sessions_.fence_earlier_sessions(client_id);
+      return {};
+    case proto::Command::kCloseSession:
+      sessions_.close_session(client_id);
+      return {};
+    case proto::Command::kCreateVolume:
+      return catalog_.create_volume(command.create_volume().name(),
+                                    command.create_volume().size_bytes());
+    case proto::Command::kResizeVolume:
+      return catalog_.resize_volume(command.resize_volume().name(),
+                                    command.resize_volume().size_bytes());
+    case proto::Command::kDeleteVolume: {
+      const auto volume_id = catalog_.delete_volume(command.delete_volume().name());
+      if (!volume_id) return forward_error(volume_id);
+      index.add_volume_operation({.target_id = *volume_id, .source_id = 0});
+      return {};
+    }
+    case proto::Command::OPERATION_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "this release does not know the command");
+}
+
+void PoolState::seal_generation(const JournalPosition& end) {
+  proto::PoolMetadata metadata;
+  metadata.set_format_version(kMetadataFormatVersion);
+  catalog_.save(metadata);
+  sessions_.save(metadata);
+  generations_.back().end = end;
+  generations_.back().metadata = metadata.SerializeAsString();
+  generations_.push_back({.begin_offset = end.offset});
+}
+
+}  // namespace pairstore

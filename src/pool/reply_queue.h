@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+
+#include "base/error.h"
+#include "pool/replication.h"
+#include "protocol/host_protocol.h"
+
+namespace pairstore {
+
+// A request and the connection that it arrived on.
+struct RequestContext {
+  uint64_t connection_id;
+  HostRequest request;
+};
+
+class ReplySink {
+ public:
+  virtual ~ReplySink() = default;
+
+  // Called exactly once per request, unless the pool stops serving first.
+  virtual void send_reply(const RequestContext& context, const Result<ByteSpan>& result,
+                          Lsn committed_lsn) = 0;
+};
+
+// A reply that reveals the pool's state without having journaled anything.
+struct ReadReply {
+  ReadReply(const RequestContext& request_context, size_t buffer_size)
+      : context(request_context), buffer(buffer_size) {}
+
+  RequestContext context;
+  UninitializedBytes buffer;
+  Result<ByteSpan> result;
+  int unmet_condition_count = 3;  // The result, the commit and the ownership check.
+};
+
+// Holds each reply until no takeover can make it wrong.
+class ReplyQueue {
+ public:
+  ReplyQueue(Replication& replication, ReplySink& sink) : replication_(replication), sink_(sink) {}
+
+  // For a request that has a journal record. required_offset must not decrease between calls.
+  void send_after_commit(const RequestContext& context, Status status, uint64_t required_offset);
+
+  // The reply is sent once both of these have been called, required_offset is committed, and an
+  // ownership check that started after hold_read_reply() has succeeded.
+  void hold_read_reply(const std::shared_ptr<ReadReply>& reply, uint64_t required_offset);
+  void set_read_result(ReadReply& reply, Result<ByteSpan> result);
+  // Does both, with a copy of result.
+  void send_read_reply(const RequestContext& context, Result<ByteSpan> result,
+                       uint64_t required_offset);
+
+  // The committed position or the confirmed check ID has advanced.
+  void send_ready_replies();
+
+ private:
+  struct WriteReply {
+    RequestContext context;
+    Status status;
+    uint64_t required_offset;
+  };
+
+  void meet_condition(ReadReply& reply);
+
+  Replication& replication_;
+  ReplySink& sink_;
+  std::deque<WriteReply> write_replies_;
+  std::deque<std::pair<uint64_t, std::shared_ptr<ReadReply>>> reads_by_check_id_;
+  absl::btree_multimap<uint64_t, std::shared_ptr<ReadReply>> reads_by_required_offset_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "pool/pool_state.h"
+
+namespace pairstore {
+
+struct SectorRead {
+  VolumeId volume_id;
+  uint64_t offset;  // In bytes, a multiple of kSectorSize, like length.
+  uint64_t length;
+  // The read sees the store and this many of the oldest generations.
+  size_t generation_count;
+  // Holds every block that the range touches, and stays valid as long as on_complete exists.
+  MutableByteSpan blocks;
+};
+
+// Reads sectors from the journal where it has them, and otherwise from the store. on_complete may
+// run inside the call. Returns the journal offset that must be committed before the data is valid.
+uint64_t read_sectors(const PoolState& state, Store& store, const SectorRead& read,
+                      Callback<Status> on_complete);
+
+}  // namespace pairstore
