@@ -43,9 +43,10 @@ def unstarted_cluster(
 
 
 @pytest.fixture
-def cluster(unstarted_cluster: Cluster) -> Cluster:
-    """One running pair with the default settings."""
-    return unstarted_cluster.start()
+def cluster(request: pytest.FixtureRequest, unstarted_cluster: Cluster) -> Cluster:
+    """One running pair, with the settings in the test's cluster_settings marker."""
+    marker = request.node.get_closest_marker("cluster_settings")
+    return unstarted_cluster.start(settings=marker.args[0] if marker else None)
 
 
 @pytest.fixture

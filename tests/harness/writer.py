@@ -49,8 +49,8 @@ class VerifyingWriter:
 
     def wait_for_progress(self, write_count: int = 100) -> None:
         """Wait until write_count more writes are acknowledged. Raise the load's error, if any."""
+        assert self._load is not None, "start_load() has not been called"
         load = self._load
-        assert load is not None, "start_load() has not been called"
         target_count = self.write_count + write_count
         wait_until(lambda: self.write_count >= target_count or load.done(), "writes proceed")
         if load.done():

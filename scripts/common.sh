@@ -1,0 +1,40 @@
+# shellcheck shell=bash
+# Sourced by the other scripts. Changes to the repository root.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+JOB_COUNT=${PAIRSTORE_JOBS:-$(nproc)}
+# Lets clones in different directories share the compiler cache.
+export CCACHE_BASEDIR=$PWD CCACHE_NOHASHDIR=1
+
+print_heading() {
+  printf '\n== %s\n' "$*"
+}
+
+# Installs the missing packages of scripts/packages.txt whose group matches the pattern $1.
+install_packages() {
+  local package missing_packages=() as_root=()
+  while read -r package; do
+    if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
+      missing_packages+=("$package")
+    fi
+  done < <(awk -v group="$1" '/^[a-z]/ && $2 ~ group { print $1 }' scripts/packages.txt)
+  ((${#missing_packages[@]} > 0)) || return 0
+  ((EUID == 0)) || as_root=(sudo)
+  print_heading "Installing ${missing_packages[*]}"
+  "${as_root[@]}" apt-get update -qq
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get install -qq --no-install-recommends "${missing_packages[@]}"
+}
+
+# Configures the build directory $1. Further arguments go to CMake.
+configure_tree() {
+  cmake -S . -B "$@" -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
+}
+
+# Builds the directory $1. Further arguments are targets. Shows progress only on a terminal.
+build_tree() {
+  local options=(-j "$JOB_COUNT")
+  [[ -t 1 ]] || options+=(--quiet)
+  ninja "${options[@]}" -C "$@"
+}

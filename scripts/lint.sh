@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Runs the formatter and the linters. With C++ source files as arguments, clang-tidy checks only them.
+# shellcheck source=scripts/common.sh
+source "$(dirname "$0")/common.sh"
+
+# Prints the source files whose name matches the regular expression $1.
+list_files() {
+  find .ci bench include scripts spec src tests -type f -regextype posix-extended -regex ".*/$1"
+}
+
+install_packages '.*'
+exit_status=0
+list_files '.*\.(cc|h)' | xargs clang-format-19 --dry-run --Werror || exit_status=1
+list_files '(.*\.sh|run)' | xargs shellcheck || exit_status=1
+/usr/bin/python3 -m flake8 bench tests || exit_status=1
+/usr/bin/python3 -m mypy bench tests/harness || exit_status=1
+
+configure_tree build -DPAIRSTORE_BUILD_TESTS=ON
+build_tree build pairstore_protocol # Generates the protobuf headers.
+run-clang-tidy-19 -p build -j "$JOB_COUNT" -quiet "${@:-(?<!\.pb)\.cc$}" 2>&1 |
+  sed -E '/^(\[ *[0-9]+\/[0-9]+\].*|[0-9]+ warnings? generated\.|)$/d' || exit_status=1
+exit "$exit_status"

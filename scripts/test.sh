@@ -1,0 +1,66 @@
+#!/usr/bin/env bash
+# Installs missing packages, builds, and runs the given stages, or all. See docs/testing.md.
+# shellcheck source=scripts/common.sh
+source "$(dirname "$0")/common.sh"
+
+ALL_STAGES=(unit system sanitizers threads model lint)
+
+run_unit_tests() {
+  ctest --test-dir "$1" -j "$JOB_COUNT" --timeout 1500 --output-on-failure --no-tests=error |
+    sed -E '/^ +Start +[0-9]+: |\.   Passed +[0-9.]+ sec$/d'
+}
+
+# Each test runs a cluster of at least seven processes.
+run_pytest() {
+  /usr/bin/python3 -m pytest -q -n $((JOB_COUNT / 4 + 1)) "$@"
+}
+
+build_release_tree() {
+  configure_tree build -DPAIRSTORE_BUILD_TESTS=ON
+  build_tree build
+}
+
+run_stage() {
+  case $1 in
+    unit)
+      build_release_tree
+      run_unit_tests build
+      ;;
+    system)
+      build_release_tree
+      run_pytest
+      ;;
+    sanitizers)
+      configure_tree build/asan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_TEST_HOOKS=ON \
+        -DPAIRSTORE_SANITIZERS=address,undefined,fuzzer-no-link
+      build_tree build/asan
+      run_unit_tests build/asan
+      tests/fuzz/run.sh build/asan
+      ;;
+    threads)
+      configure_tree build/tsan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_SANITIZERS=thread
+      build_tree build/tsan pairstore
+      PAIRSTORE_BUILD_DIR=build/tsan run_pytest tests/end_to_end \
+        -k 'test_crash_takeover or test_watchdog_restarts or test_link_failure'
+      ;;
+    model) spec/check.sh ;;
+    lint) scripts/lint.sh ;;
+  esac
+}
+
+(($# > 0)) || set -- "${ALL_STAGES[@]}"
+for stage in "$@"; do
+  if [[ " ${ALL_STAGES[*]} " != *" $stage "* ]]; then
+    echo "unknown stage '$stage'; use any of: ${ALL_STAGES[*]}" >&2
+    exit 2
+  fi
+done
+
+install_packages '.*'
+for stage in "$@"; do
+  print_heading "Stage $stage"
+  start_seconds=$SECONDS
+  run_stage "$stage"
+  echo "Stage $stage passed in $((SECONDS - start_seconds)) s"
+done
+print_heading "Passed in $SECONDS s: $*"

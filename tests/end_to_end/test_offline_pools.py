@@ -1,0 +1,130 @@
+"""Pools stay offline rather than roll back: stale mirrors, gaps, and both controllers down."""
+
+import time
+
+import nbd
+import pytest
+
+from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS
+from harness.waiting import wait_until
+from harness.writer import VerifyingWriter
+
+# Longer than every detection timeout, so a wrong takeover would have happened.
+OBSERVATION_SECONDS = 3
+
+
+def cut_link(cluster):
+    cluster.run_dev("cut-link", "pair0")
+    cluster.wait_for_pools(state="online", mirror_state="stale")
+
+
+def kill_owner_after_unmirrored_writes(cluster, workload):
+    cut_link(cluster)
+    workload.wait_for_progress()
+    cluster.run_dev("kill", "pair0-a")
+
+
+def test_link_failure_causes_no_takeover(cluster, workload):
+    cut_link(cluster)
+    time.sleep(OBSERVATION_SECONDS)
+    workload.wait_for_progress()
+    for pool in cluster.get_pools():
+        assert pool["current_owner"] == pool["home_owner"]
+        assert not pool["takeover_possible"]
+    assert cluster.get_node("pair0-a")["link"] == "down"
+    assert "Takeover is not possible" in cluster.run("status").stdout
+
+    cluster.run_dev("heal-link", "pair0")
+    cluster.wait_for_pools(mirror_state="in_sync", takeover_possible=True)
+    cluster.run_dev("kill", "pair0-a")
+    workload.verify_contents()
+
+
+def test_stale_mirror_keeps_the_pool_offline_until_the_owner_returns(cluster, workload):
+    kill_owner_after_unmirrored_writes(cluster, workload)
+    cluster.run_dev("heal-link", "pair0")
+    time.sleep(OBSERVATION_SECONDS)
+    [pool] = cluster.get_pools("pair0-a")
+    assert (pool["state"], pool["current_owner"]) == ("offline", "pair0-a")
+    assert "stale" in pool["reason"]
+    assert "--from-disk-log" in cluster.run("takeover", "pair0-a", expected_status=1).stderr
+    workload.writers["pair0-b"].wait_for_progress()
+
+    cluster.run_dev("start", "pair0-a")
+    workload.verify_contents()
+
+
+def test_takeover_from_disk_log_loses_nothing(cluster, workload):
+    kill_owner_after_unmirrored_writes(cluster, workload)
+    cluster.run("takeover", "pair0-a", "--from-disk-log")
+    assert cluster.get_pools("pair0-a")[0]["current_owner"] == "pair0-b"
+    workload.verify_contents()
+
+
+@pytest.mark.cluster_settings({"takeover.on_stale_mirror": "recover"})
+def test_automatic_recovery_from_disk_log_loses_nothing(cluster, workload):
+    kill_owner_after_unmirrored_writes(cluster, workload)
+    cluster.wait_for_pools(state="online", current_owner="pair0-b")
+    workload.verify_contents()
+
+
+def test_gap_is_refused_unless_data_loss_is_accepted(cluster, start_gateway):
+    volumes = [cluster.create_volume(name) for name in ("checkpointed", "journaled")]
+    gateway = start_gateway(*volumes)
+    checkpointed, journaled = (VerifyingWriter(gateway.connect(name)) for name in volumes)
+    checkpointed.write_batch()
+    cluster.wait_for_pools("pair0-a", state="online", journal_used_bytes=0)
+
+    # These writes precede the disk log and reach no checkpoint, so only the journals hold them.
+    cluster.run_dev("throttle", *SHELVES, "--rate", "4K")
+    wait_until(lambda: all("limited" in cluster.read_logs()[shelf] for shelf in SHELVES))
+    journaled.write_batch()
+    cut_link(cluster)
+    cluster.run_dev("kill", *CONTROLLERS)
+    (cluster.directory / "pair0-b" / "journal").unlink()
+    cluster.run_dev("throttle", *SHELVES, "--rate", "0")
+    cluster.run_dev("start", "pair0-b")
+
+    assert "gap" in cluster.run("takeover", "pair0-a", "--from-disk-log", expected_status=1).stderr
+    assert cluster.get_pools("pair0-a")[0]["state"] == "offline"
+
+    assert "lost" in cluster.run("takeover", "pair0-a", "--accept-data-loss").stdout
+    with pytest.raises(nbd.Error):  # A host that saw the lost writes must attach again.
+        journaled.write_batch(1)
+    checkpointed.handle = start_gateway("checkpointed").connect("checkpointed")
+    checkpointed.verify_contents()
+    checkpointed.write_batch()
+
+
+@pytest.mark.parametrize("first, second", [CONTROLLERS, CONTROLLERS[::-1]])
+def test_both_controllers_down(cluster, workload, first, second):
+    cluster.run_dev("kill", *WATCHDOGS)  # Otherwise a takeover could fit between the two signals.
+    cluster.run_dev("kill", *CONTROLLERS)
+    status = cluster.get_status()
+    assert [controller["state"] for controller in status["controllers"]] == ["down", "down"]
+    for pool in status["pools"]:
+        assert (pool["state"], pool["reason"]) == ("offline", "both controllers are down")
+        assert pool["current_owner"] == pool["home_owner"]
+        assert pool["epoch"] > 0
+
+    cluster.run_dev("start", first)
+    workload.wait_for_progress()
+    cluster.run_dev("start", second)
+    cluster.run("giveback", second)
+    workload.verify_contents()
+
+
+def test_crash_of_every_node_loses_nothing(cluster, workload):
+    cluster.run_dev("kill", *WATCHDOGS, *CONTROLLERS, *SHELVES)
+    cluster.run_dev("up")
+    workload.verify_contents()
+
+
+def test_dev_up_reports_why_a_pool_stays_offline(cluster):
+    cluster.run_dev("kill", *WATCHDOGS)
+    cluster.run_dev("kill", *CONTROLLERS)
+    for controller in CONTROLLERS:
+        (cluster.directory / controller / "journal").unlink()
+    result = cluster.run_dev("up", "--timeout", f"{OBSERVATION_SECONDS}s", expected_status=1)
+    assert "pair0-a-pool0 is offline" in result.stderr
+    assert "--accept-data-loss" in result.stderr
