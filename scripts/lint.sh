@@ -5,7 +5,7 @@ source "$(dirname "$0")/common.sh"
 
 # Prints the source files whose name matches the regular expression $1.
 list_files() {
-  find .ci bench include scripts spec src tests -type f -regextype posix-extended -regex ".*/$1"
+  find .ci bench examples include scripts spec src tests -type f -regextype posix-extended -regex ".*/$1"
 }
 
 install_packages '.*'

@@ -7,8 +7,5 @@ pairstore_add_library(cli
 set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
                             PAIRSTORE_VERSION="${PROJECT_VERSION}")
 
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/ha/CMakeLists.txt)
-  return()
-endif()
 add_executable(pairstore main/main.cc)
 target_link_libraries(pairstore PRIVATE pairstore_cli)

@@ -84,4 +84,5 @@ def test_config_option_overrides_the_environment(custom_cluster, monkeypatch):
     monkeypatch.setenv("PAIRSTORE_CONFIG", str(custom_cluster.config_path))
     assert b"pharmacy" in subprocess.check_output(command)
     monkeypatch.setenv("PAIRSTORE_CONFIG", str(custom_cluster.directory / "missing.toml"))
-    assert b"pharmacy" in subprocess.check_output([*command, "--config", custom_cluster.config_path])
+    command += ["--config", custom_cluster.config_path]
+    assert b"pharmacy" in subprocess.check_output(command)

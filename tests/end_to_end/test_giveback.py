@@ -56,10 +56,10 @@ def test_automatic_giveback_can_be_disabled(cluster):
     assert get_owners(cluster) == ["pair0-b", "pair0-b"]
 
 
-@pytest.mark.parametrize("command", [("giveback", "pair0-a"), ("takeover", "pair0-b")], ids="-".join)
+@pytest.mark.parametrize("command", ["giveback pair0-a", "takeover pair0-b"])
 def test_move_to_a_dead_controller_is_refused(cluster, workload, command):
     cluster.run_dev("kill", "pair0-a")
-    result = cluster.run(*command, "--timeout", "1s", expected_status=1)
+    result = cluster.run(*command.split(), "--timeout", "1s", expected_status=1)
     assert "cannot reach pair0-a" in result.stderr
     workload.verify_contents()
     assert get_owners(cluster) == ["pair0-b", "pair0-b"]

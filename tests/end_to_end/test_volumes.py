@@ -69,7 +69,7 @@ def test_full_pool_refuses_writes_and_recovers_after_a_delete(unstarted_cluster,
         assert handle.pread(MEBIBYTE, index * MEBIBYTE) == chunk
 
     cluster.run("volume", "delete", "large")
-    wait_until(lambda: cluster.wait_for_pools("pair0-a", state="online")[0]["used_bytes"] < MEBIBYTE)
+    wait_until(lambda: cluster.get_pools("pair0-a")[0]["used_bytes"] < MEBIBYTE)
     writer = VerifyingWriter(gateway.connect("small"))
     writer.write_batch()
     writer.verify_contents()
