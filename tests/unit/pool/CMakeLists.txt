@@ -1,0 +1,1 @@
+pairstore_add_test(pool pairstore_pool)

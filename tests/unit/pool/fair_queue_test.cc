@@ -1,0 +1,28 @@
+#include "pool/fair_queue.h"
+
+#include <gmock/gmock.h>
+
+namespace pairstore {
+namespace {
+
+TEST(FairQueueTest, SmallWritesOvertakeABacklogAndEachVolumeKeepsItsOrder) {
+  FairQueue queue;
+  const auto push_write = [&](VolumeId volume_id, uint64_t sequence_number, size_t size) {
+    queue.push_request({.request = {.sequence_number = sequence_number, .volume_id = volume_id}},
+                       Bytes(size));
+  };
+  push_write(1, 1, 256 * kKiB);
+  push_write(1, 2, 256 * kKiB);
+  push_write(1, 3, 512);
+  queue.pop_front();
+  push_write(2, 4, 8192);
+  push_write(2, 5, 512);
+
+  std::vector<uint64_t> order;
+  for (; !queue.is_empty(); queue.pop_front())
+    order.push_back(queue.get_front().context.request.sequence_number);
+  EXPECT_THAT(order, testing::ElementsAre(4, 5, 2, 3));
+}
+
+}  // namespace
+}  // namespace pairstore

@@ -1,0 +1,75 @@
+#include "pool/session_table.h"
+
+#include <gtest/gtest.h>
+
+namespace pairstore {
+namespace {
+
+proto::OpenSession make_open_request(const std::string& name, uint64_t incarnation,
+                                     ClientId expired_id = 0) {
+  proto::OpenSession request;
+  request.set_instance_name(name);
+  request.set_incarnation(incarnation);
+  request.set_expired_client_id(expired_id);
+  return request;
+}
+
+ClientId open_session(SessionTable& table, const std::string& name, uint64_t incarnation) {
+  const auto request = make_open_request(name, incarnation);
+  EXPECT_TRUE(table.open_session(request, 1));
+  return table.find_client(request);
+}
+
+TEST(SessionTableTest, ResultsSurviveACheckpoint) {
+  SessionTable table;
+  const ClientId client_id = open_session(table, "host", 1);
+  table.record_result(client_id, 3, 1, ErrorCode::kNoSpace);
+  table.record_result(client_id, 1, 1, ErrorCode::kOk);
+  proto::PoolMetadata metadata;
+  table.save(metadata);
+
+  SessionTable loaded;
+  loaded.load(metadata);
+  EXPECT_EQ(loaded.find_result(client_id, 0).error().code, ErrorCode::kStaleRequest);
+  EXPECT_EQ(loaded.find_result(client_id, 1).value(), ErrorCode::kOk);
+  EXPECT_EQ(loaded.find_result(client_id, 2).value(), std::nullopt);
+  EXPECT_EQ(loaded.find_result(client_id, 3).value(), ErrorCode::kNoSpace);
+  EXPECT_GT(open_session(loaded, "other", 2), client_id);
+}
+
+TEST(SessionTableTest, KeepsOnlyUnansweredResults) {
+  SessionTable table;
+  const ClientId client_id = open_session(table, "", 1);
+  for (uint64_t number = 4; number < 100'000; ++number) {
+    table.record_result(client_id, number, number - 3, ErrorCode::kOk);
+  }
+  proto::PoolMetadata metadata;
+  table.save(metadata);
+  EXPECT_EQ(metadata.sessions(0).results().size(), 4);
+}
+
+TEST(SessionTableTest, FencesOnlyEarlierSessionsOfTheSameInstance) {
+  SessionTable table;
+  const ClientId earlier = open_session(table, "gateway", 1);
+  const ClientId unrelated = open_session(table, "other", 2);
+  const ClientId fencing = open_session(table, "gateway", 3);
+  const ClientId later = open_session(table, "gateway", 4);
+  table.fence_earlier_sessions(fencing);
+  EXPECT_EQ(table.find_result(earlier, 1).error().code, ErrorCode::kFenced);
+  EXPECT_TRUE(table.check_session(unrelated));
+  EXPECT_TRUE(table.check_session(fencing));
+  EXPECT_TRUE(table.check_session(later));
+}
+
+TEST(SessionTableTest, ExpiredSessionCannotReopenAfterANewerIncarnation) {
+  SessionTable table;
+  const ClientId expired = open_session(table, "gateway", 1);
+  table.close_session(expired);
+  EXPECT_EQ(table.check_session(expired).error().code, ErrorCode::kSessionExpired);
+  open_session(table, "gateway", 2);
+  EXPECT_EQ(table.open_session(make_open_request("gateway", 1, expired), 1).error().code,
+            ErrorCode::kFenced);
+}
+
+}  // namespace
+}  // namespace pairstore
