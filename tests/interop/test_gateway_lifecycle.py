@@ -1,0 +1,118 @@
+"""Starting, stopping and restarting the gateway, and clients that reconnect."""
+
+import contextlib
+import signal
+import socket
+import struct
+from pathlib import Path
+
+import nbd
+import pytest
+
+from harness.cluster import CONTROLLERS, Cluster
+from harness.gateway import Gateway
+from harness.waiting import wait_until
+from interop.tools import VOLUME, VOLUME_SIZE
+
+OLD_SECTOR = b"o" * 512
+NEW_SECTOR = b"n" * 512
+
+
+def test_sigterm_removes_the_socket(gateway: Gateway, cluster: Cluster) -> None:
+    socket_path = gateway.socket_path.with_name("second.sock")
+    with Gateway(cluster, [VOLUME], socket_path=socket_path) as second_gateway:
+        handle = second_gateway.connect(VOLUME)
+        handle.pwrite(NEW_SECTOR, 0)
+        assert second_gateway.stop() == 0
+    assert not socket_path.exists()
+    assert gateway.connect(VOLUME).pread(512, 0) == NEW_SECTOR
+
+
+def test_bad_arguments_get_clear_errors(gateway: Gateway, cluster: Cluster) -> None:
+    handle = gateway.connect(VOLUME)
+    regular_file = gateway.socket_path.with_name("file")
+    regular_file.write_text("contents")
+    unused_path = gateway.socket_path.with_name("unused.sock")
+    cases: list[tuple[str, Path, str]] = [
+        ("missing", unused_path, "volume 'missing' does not exist"),
+        ("a/b", unused_path, "'a/b' is invalid"),
+        (VOLUME, gateway.socket_path, "already in use"),
+        (VOLUME, regular_file, "not a socket"),
+        (VOLUME, unused_path / "nbd.sock", "No such file or directory"),
+        (VOLUME, unused_path.with_name("x" * 120), "107"),
+    ]
+    for volume, path, expected in cases:
+        assert expected in cluster.run("attach", volume, "--socket", path, expected_status=1).stderr
+    assert not unused_path.exists()
+    assert regular_file.read_text() == "contents"
+    handle.pwrite(NEW_SECTOR, 0)  # Fails if the attempt on the used socket has fenced the gateway.
+    assert gateway.connect(VOLUME).pread(512, 0) == NEW_SECTOR
+
+
+def test_new_connections_follow_resize_and_delete(gateway: Gateway, cluster: Cluster) -> None:
+    handle = gateway.connect(VOLUME)
+    cluster.run("volume", "resize", VOLUME, "--size", 2 * VOLUME_SIZE)
+    assert gateway.connect(VOLUME).get_size() == 2 * VOLUME_SIZE
+    cluster.run("volume", "delete", VOLUME)
+    cluster.create_volume(VOLUME)
+    with pytest.raises(nbd.Error, match="EIO"):
+        handle.pwrite(OLD_SECTOR, 0)
+    with pytest.raises(nbd.Error, match="ENOENT"):
+        gateway.connect(VOLUME)
+
+
+def test_killed_gateway_restarts_on_its_socket(gateway: Gateway, cluster: Cluster) -> None:
+    gateway.connect(VOLUME).pwrite(NEW_SECTOR, 0)
+    gateway.process.kill()
+    gateway.process.wait()
+    with Gateway(cluster, [VOLUME], socket_path=gateway.socket_path) as successor:
+        assert successor.connect(VOLUME).pread(512, 0) == NEW_SECTOR
+
+
+def test_successor_fences_a_frozen_gateway(gateway: Gateway, cluster: Cluster) -> None:
+    old_handle = gateway.connect(VOLUME)
+    old_handle.pwrite(OLD_SECTOR, 0)
+    gateway.process.send_signal(signal.SIGSTOP)
+    gateway.socket_path.unlink()
+    with Gateway(cluster, [VOLUME], socket_path=gateway.socket_path) as successor:
+        new_handle = successor.connect(VOLUME)
+        new_handle.pwrite(NEW_SECTOR, 0)
+        gateway.process.send_signal(signal.SIGCONT)
+        with pytest.raises(nbd.Error, match="EIO"):
+            old_handle.pwrite(OLD_SECTOR, 0)
+        assert new_handle.pread(512, 0) == NEW_SECTOR
+
+
+def encode_write(sector: bytes) -> bytes:
+    return struct.pack(">IHHQQI", 0x25609513, 0, 1, 0, 0, len(sector)) + sector
+
+
+def test_writes_left_in_a_closed_socket_do_not_follow_a_reconnect(gateway: Gateway) -> None:
+    handshake = struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 0)  # Selects the default export.
+    handshake_reply_size, write_reply_size = 28, 16
+    so_sndbufforce = 32
+    with socket.socket(socket.AF_UNIX) as old_socket:
+        with contextlib.suppress(PermissionError):
+            old_socket.setsockopt(socket.SOL_SOCKET, so_sndbufforce, 16 << 20)
+        old_socket.connect(str(gateway.socket_path))
+        old_socket.sendall(handshake)
+        old_socket.recv(handshake_reply_size, socket.MSG_WAITALL)
+        gateway.process.send_signal(signal.SIGSTOP)
+        old_socket.send(encode_write(OLD_SECTOR) * 60000, socket.MSG_DONTWAIT)
+    with socket.socket(socket.AF_UNIX) as new_socket:
+        new_socket.connect(str(gateway.socket_path))
+        new_socket.sendall(handshake + encode_write(NEW_SECTOR))
+        gateway.process.send_signal(signal.SIGCONT)
+        new_socket.recv(handshake_reply_size + write_reply_size, socket.MSG_WAITALL)
+    assert gateway.connect(VOLUME).pread(512, 0) == NEW_SECTOR
+
+
+def test_requests_wait_while_both_controllers_are_down(gateway: Gateway, cluster: Cluster) -> None:
+    handle = gateway.connect(VOLUME)
+    cluster.run_dev("kill", *CONTROLLERS)
+    cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(NEW_SECTOR)), 0)
+    wait_until(lambda: "are stalled" in gateway.log_path.read_text(), "the stall is logged")
+    cluster.run_dev("start", *CONTROLLERS)
+    wait_until(lambda: handle.poll(100) and handle.aio_command_completed(cookie), "the write ends")
+    assert handle.pread(512, 0) == NEW_SECTOR
+    wait_until(lambda: "have resumed" in gateway.log_path.read_text(), "the resumption is logged")
