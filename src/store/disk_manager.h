@@ -1,10 +1,18 @@
 #pragma once
 
+#include "config/cluster_config.h"
 #include "store/disk_array.h"
 
 namespace pairstore {
 namespace proto {
 class RedundancyStatus;
+}
+
+// Returns the shelf's name and the stem of the disk's file, such as
+// "pair0-shelf1/pair0-a-pool0-data0".
+inline std::string get_data_disk_name(const PoolLocator& pool, DiskAddress disk) {
+  return fmt::format("{}/{}-data{}", pool.get_pair().shelves[disk.shelf_index].name,
+                     pool.get_pool().name, disk.slot_index);
 }
 
 // What an operator can see of a pool's data disks and do to them. A change takes effect at once,

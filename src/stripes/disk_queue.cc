@@ -65,17 +65,15 @@ void DiskQueue::start_queued_writes() {
 
 void DiskQueue::start_write(uint64_t offset, ByteSpan data, Durability durability,
                             Callback<Status> on_complete) {
-  record_start();
   const uint64_t end_offset = offset + data.size();
   write_offsets_by_end_.emplace(end_offset, offset);
-  disks_.write(address_, offset, std::span(&data, 1), durability,
-               [this, end_offset, on_complete = std::move(on_complete)](Status status) mutable {
-                 record_completion();
-                 if (!status) record_failure();
-                 write_offsets_by_end_.erase(end_offset);
-                 start_queued_writes();
-                 on_complete(std::move(status));
-               });
+  disks_.write(
+      address_, offset, std::span(&data, 1), durability,
+      track_write([this, end_offset, on_complete = std::move(on_complete)](Status status) mutable {
+        write_offsets_by_end_.erase(end_offset);
+        start_queued_writes();
+        on_complete(std::move(status));
+      }));
 }
 
 bool DiskQueue::overlaps_outstanding_write(uint64_t offset, size_t length) const {
@@ -84,12 +82,25 @@ bool DiskQueue::overlaps_outstanding_write(uint64_t offset, size_t length) const
 }
 
 void DiskQueue::sync(Callback<Status> on_complete) {
+  disks_.sync(address_,
+              track_write([this, on_complete = std::move(on_complete)](Status status) mutable {
+                if (status) clear_write_errors();
+                on_complete(std::move(status));
+              }));
+}
+
+Callback<Status> DiskQueue::track_write(Callback<Status> on_complete) {
   record_start();
-  disks_.sync(address_, [this, on_complete = std::move(on_complete)](Status status) mutable {
+  return [this, initial_error_count = write_error_count_,
+          on_complete = std::move(on_complete)](Status status) mutable {
     record_completion();
     if (!status) record_failure();
+    if (!status && status.error().code == ErrorCode::kIoError &&
+        write_error_count_ == initial_error_count) {
+      ++write_error_count_;
+    }
     on_complete(std::move(status));
-  });
+  };
 }
 
 void DiskQueue::send_probe() {

@@ -36,6 +36,10 @@ class DiskQueue {
   // Writes are durable if a sync followed them and this count has not changed since they started.
   [[nodiscard]] uint64_t get_failure_count() const { return failure_count_; }
   void record_failure() { ++failure_count_; }
+  // Counts the I/O errors of writes and syncs since the last successful sync. Operations that were
+  // outstanding together count once.
+  [[nodiscard]] uint64_t get_write_error_count() const { return write_error_count_; }
+  void clear_write_errors() { write_error_count_ = 0; }
 
  private:
   struct QueuedRead {
@@ -57,6 +61,7 @@ class DiskQueue {
                    Callback<Status> on_complete);
   void start_queued_writes();
   [[nodiscard]] bool overlaps_outstanding_write(uint64_t offset, size_t length) const;
+  Callback<Status> track_write(Callback<Status> on_complete);
   void record_start();
   void record_completion();
   void handle_tick();
@@ -68,6 +73,7 @@ class DiskQueue {
   uint64_t tick_count_ = 0;
   uint64_t silent_tick_count_ = 0;
   uint64_t failure_count_ = 0;
+  uint64_t write_error_count_ = 0;
   size_t operation_count_ = 0;
   size_t outstanding_read_bytes_ = 0;
   absl::btree_map<uint64_t, size_t> read_counts_by_start_tick_;

@@ -80,7 +80,7 @@ uint64_t Scrubber::get_total_bytes() const {
   return total_bytes;
 }
 
-Task<std::vector<std::string>> list_segment_defects(Clock& clock, const DiskSet& disks,
+Task<std::vector<std::string>> list_segment_defects(Clock& clock, const DiskTable& disks,
                                                     SegmentPointer segment) {
   std::array<uint64_t, kMaxColumnCount> corrected_counts{};
   uint64_t lost_row_count = 0;

@@ -45,7 +45,7 @@ class Scrubber {
 };
 
 // Reads every column of the segment without repairing it. Returns one line for each defect.
-Task<std::vector<std::string>> list_segment_defects(Clock& clock, const DiskSet& disks,
+Task<std::vector<std::string>> list_segment_defects(Clock& clock, const DiskTable& disks,
                                                     SegmentPointer segment);
 
 }  // namespace pairstore::stripes

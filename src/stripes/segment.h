@@ -1,6 +1,6 @@
 #pragma once
 
-#include "stripes/disk_set.h"
+#include "stripes/disk_table.h"
 #include "stripes/erasure_code.h"
 
 namespace pairstore::stripes {

@@ -40,6 +40,7 @@ Status check_geometry(const Geometry& geometry, size_t disk_count, const PoolCon
 proto::DiskHealth get_disk_health(const Disk& disk, uint64_t missing_bytes) {
   if (disk.record.is_failed != 0) return proto::DISK_HEALTH_FAILED;
   if (!disk.state.is_available) return proto::DISK_HEALTH_UNAVAILABLE;
+  if (disk.is_suspended) return proto::DISK_HEALTH_SUSPENDED;
   if (disk.is_stalled) return proto::DISK_HEALTH_STALLED;
   return missing_bytes > 0 ? proto::DISK_HEALTH_REBUILDING : proto::DISK_HEALTH_ONLINE;
 }
@@ -264,7 +265,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
   StoreEnvironment& environment_;
-  DiskSet disks_;
+  DiskTable disks_;
   SegmentTable table_;
   StripeWriter writer_;
   BlockReader reader_;

@@ -10,12 +10,12 @@ class SegmentTable {
  public:
   using SegmentMap = absl::btree_map<SegmentId, SegmentPointer>;
 
-  explicit SegmentTable(const DiskSet& disks) : disks_(disks) {}
+  explicit SegmentTable(const DiskTable& disks) : disks_(disks) {}
 
   // Called once, before any other method.
   void set_geometry(Geometry geometry);
   [[nodiscard]] Geometry get_geometry() const { return geometry_; }
-  // Applies the additions and invalidations of disks in the DiskSet.
+  // Applies the additions and invalidations of disks in the DiskTable.
   void handle_disk_change();
 
   void create_segment(SegmentId segment_id, SegmentWidth width, uint64_t nonce);
@@ -45,7 +45,7 @@ class SegmentTable {
   Segment& insert_segment(SegmentId segment_id, const SegmentDescriptor& descriptor);
   void apply_invalidations(Segment& segment) const;
 
-  const DiskSet& disks_;
+  const DiskTable& disks_;
   Geometry geometry_;
   ExtentAllocator allocator_;
   std::map<uint32_t, ErasureCode> codes_;  // By column count.

@@ -31,7 +31,7 @@ StripeScan::StripeScan(Clock& clock, const SegmentPointer& segment, uint32_t fir
 Task<> StripeScan::read_columns() {
   while (true) {
     const ColumnSet missing_columns = segment_.select_columns([this](size_t column) {
-      return segment_.disks[column]->is_usable();
+      return segment_.disks[column]->is_in_service();
     }) & ~rows_.get_loaded_columns() & ~rows_.get_unreadable_columns();
     if (missing_columns.none()) co_return;
     rows_.start_reads(missing_columns);

@@ -12,7 +12,7 @@ class StripeScan {
   // first_row is 0 or the get_end_row() of an earlier scan, and below the segment's row_count.
   StripeScan(Clock& clock, const SegmentPointer& segment, uint32_t first_row);
 
-  // Reads every column that is on a usable disk, and computes the correct contents of all columns.
+  // Reads every column whose disk is in service, and computes the correct contents of all columns.
   Task<> verify_rows();
   // Writes the cells that were wrong, and syncs them and every column that is not yet valid.
   // Returns the columns that are now durable and correct, apart from lost rows.

@@ -13,7 +13,7 @@ constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
 
 }  // namespace
 
-StripeWriter::StripeWriter(Clock& clock, const DiskSet& disks)
+StripeWriter::StripeWriter(Clock& clock, const DiskTable& disks)
     : clock_(clock),
       disks_(disks),
       progress_(clock),

@@ -11,7 +11,7 @@ namespace pairstore::stripes {
 // set out to write is durable, so a committed stripe never has less redundancy than was planned.
 class StripeWriter {
  public:
-  StripeWriter(Clock& clock, const DiskSet& disks);
+  StripeWriter(Clock& clock, const DiskTable& disks);
 
   Task<> begin_checkpoint();
   size_t append_blocks(const SegmentPointer& segment, std::span<const BlockAppend> blocks,
@@ -41,7 +41,7 @@ class StripeWriter {
   Task<> wait_for_completions(uint64_t max_pending_bytes);
 
   Clock& clock_;
-  const DiskSet& disks_;
+  const DiskTable& disks_;
   Condition progress_;
   // Callbacks keep a failed attempt alive.
   std::shared_ptr<Attempt> attempt_ = std::make_shared<Attempt>();

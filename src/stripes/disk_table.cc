@@ -1,4 +1,4 @@
-#include "stripes/disk_set.h"
+#include "stripes/disk_table.h"
 
 #include <algorithm>
 
@@ -15,9 +15,20 @@ constexpr uint64_t kMinStallTickCount = 6;
 constexpr uint64_t kMaxStallTickCount = 80;
 constexpr Duration kFalseAlarmPeriod = std::chrono::minutes(10);
 
+constexpr uint64_t kMaxWriteErrorCount = 3;
+constexpr int kShelfTimeoutsPerSuspension = 5;
+
 }  // namespace
 
-void DiskSet::restore_records(std::span<const DiskRecord> records, size_t columns_per_shelf) {
+DiskTable::DiskTable(StoreEnvironment& environment, Callback<> on_health_change)
+    : environment_(environment),
+      on_health_change_(std::move(on_health_change)),
+      suspension_timer_(environment.runtime.create_timer([this] {
+        end_suspensions();
+        on_health_change_();
+      })) {}
+
+void DiskTable::restore_records(std::span<const DiskRecord> records, size_t columns_per_shelf) {
   columns_per_shelf_ = columns_per_shelf;
   const size_t configured_count = environment_.pool.get_pool().data_disks_per_shelf * kShelfCount;
   while (disks_.size() < std::max(records.size(), configured_count)) add_slot();
@@ -27,7 +38,7 @@ void DiskSet::restore_records(std::span<const DiskRecord> records, size_t column
   }
 }
 
-void DiskSet::add_slot() {
+void DiskTable::add_slot() {
   for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
     const size_t disk_index = disks_.size();
     PAIRSTORE_CHECK(disk_index < kMaxDiskCount);
@@ -37,7 +48,7 @@ void DiskSet::add_slot() {
   }
 }
 
-bool DiskSet::is_next_slot_occupied() const {
+bool DiskTable::is_next_slot_occupied() const {
   const size_t end_index = std::min(disks_.size() + kShelfCount, kMaxDiskCount);
   for (size_t disk_index = disks_.size(); disk_index < end_index; ++disk_index) {
     if (environment_.disks.get_disk_state(get_disk_address(disk_index)).is_available) return true;
@@ -45,12 +56,13 @@ bool DiskSet::is_next_slot_occupied() const {
   return false;
 }
 
-void DiskSet::refresh_states() {
+void DiskTable::refresh_states() {
   while (is_next_slot_occupied()) add_slot();
   for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) refresh_state(disk_index);
+  if (!has_write_quorum(get_usable_disks())) end_suspensions();
 }
 
-void DiskSet::refresh_state(size_t disk_index) {
+void DiskTable::refresh_state(size_t disk_index) {
   Disk& disk = *disks_[disk_index];
   const DiskState previous =
       std::exchange(disk.state, environment_.disks.get_disk_state(get_disk_address(disk_index)));
@@ -69,18 +81,19 @@ void DiskSet::refresh_state(size_t disk_index) {
                                     get_disk_name(disk_index),
                                     is_replaced ? "was replaced" : "may have lost writes");
   }
-  if (is_replaced) disk.record = {.disk_id = disk.state.disk_id};
+  if (is_replaced) {
+    disk.record = {.disk_id = disk.state.disk_id};
+    disk.is_suspended = false;
+  }
   disk.record.invalidation_generation = ++generation_;
   disk.queue.record_failure();
 }
 
-std::string DiskSet::get_disk_name(size_t disk_index) const {
-  const DiskAddress address = get_disk_address(disk_index);
-  return fmt::format("{}/{}-data{}", environment_.pool.get_pair().shelves[address.shelf_index].name,
-                     environment_.pool.get_pool().name, address.slot_index);
+std::string DiskTable::get_disk_name(size_t disk_index) const {
+  return get_data_disk_name(environment_.pool, get_disk_address(disk_index));
 }
 
-DiskMask DiskSet::get_usable_disks() const {
+DiskMask DiskTable::get_usable_disks() const {
   DiskMask usable_disks;
   for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
     usable_disks[disk_index] = disks_[disk_index]->is_usable();
@@ -88,7 +101,7 @@ DiskMask DiskSet::get_usable_disks() const {
   return usable_disks;
 }
 
-bool DiskSet::has_write_quorum(const DiskMask& disks) const {
+bool DiskTable::has_write_quorum(const DiskMask& disks) const {
   std::array<size_t, kShelfCount> shelf_column_counts{};
   size_t column_count = 0;
   for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
@@ -99,13 +112,14 @@ bool DiskSet::has_write_quorum(const DiskMask& disks) const {
   return column_count >= kShelfMajority * columns_per_shelf_;
 }
 
-void DiskSet::handle_tick(size_t disk_index) {
+void DiskTable::handle_tick(size_t disk_index) {
   Disk& disk = *disks_[disk_index];
+  if (disk.queue.get_write_error_count() >= kMaxWriteErrorCount) suspend_disk(disk_index);
   const uint64_t silent_tick_count = disk.queue.get_silent_tick_count();
   if (disk.is_stalled && silent_tick_count < kProbeTickCount) {
     record_probe("stripes.stalled_disk_answers");
     disk.is_stalled = false;
-    on_stall_change_();
+    on_health_change_();
   } else if (disk.is_stalled) {
     disk.last_stall_tick_count = silent_tick_count;
     disk.last_stall_time = environment_.runtime.get_time();
@@ -118,7 +132,7 @@ void DiskSet::handle_tick(size_t disk_index) {
   }
 }
 
-uint64_t DiskSet::get_stall_threshold(const Disk& disk) const {
+uint64_t DiskTable::get_stall_threshold(const Disk& disk) const {
   const bool had_false_alarm =
       disk.last_stall_tick_count < kMaxStallTickCount &&
       environment_.runtime.get_time() - disk.last_stall_time < kFalseAlarmPeriod;
@@ -126,7 +140,7 @@ uint64_t DiskSet::get_stall_threshold(const Disk& disk) const {
                     kMaxStallTickCount);
 }
 
-void DiskSet::mark_silent_disks_stalled(size_t shelf_index) {
+void DiskTable::mark_silent_disks_stalled(size_t shelf_index) {
   DiskMask silent_disks;
   for (size_t index = 0; index < disks_.size(); ++index) {
     silent_disks[index] = disks_[index]->queue.get_silent_tick_count() >= kProbeTickCount;
@@ -139,7 +153,23 @@ void DiskSet::mark_silent_disks_stalled(size_t shelf_index) {
     environment_.logger.log_warning("disk {} does not answer; continuing without it",
                                     get_disk_name(index));
   }
-  on_stall_change_();
+  on_health_change_();
+}
+
+void DiskTable::suspend_disk(size_t disk_index) {
+  disks_[disk_index]->queue.clear_write_errors();
+  if (!has_write_quorum(get_usable_disks().reset(disk_index))) return;
+  record_probe("stripes.disk_suspended");
+  environment_.logger.log_error("writes to disk {} keep failing; continuing without it",
+                                get_disk_name(disk_index));
+  disks_[disk_index]->is_suspended = true;
+  suspension_timer_->start(kShelfTimeoutsPerSuspension *
+                           environment_.pool.get_settings().detection.shelf_timeout);
+  on_health_change_();
+}
+
+void DiskTable::end_suspensions() {
+  for (const auto& disk : disks_) disk->is_suspended = false;
 }
 
 }  // namespace pairstore::stripes

@@ -36,20 +36,20 @@ struct Disk {
   bool is_stalled = false;
   uint64_t last_stall_tick_count = 0;
   TimePoint last_stall_time;
+  // Checkpoints leave the disk out for a while, because its writes keep failing.
+  bool is_suspended = false;
   uint64_t repaired_block_count = 0;
 
-  [[nodiscard]] bool is_usable() const {
-    return state.is_available && record.is_failed == 0 && !is_stalled;
-  }
+  [[nodiscard]] bool is_in_service() const { return state.is_available && record.is_failed == 0; }
+  [[nodiscard]] bool is_usable() const { return is_in_service() && !is_stalled && !is_suspended; }
   [[nodiscard]] bool is_responsive() const { return is_usable() && !queue.is_lagging(); }
 };
 
 // The identity and health of a pool's data disks.
-class DiskSet {
+class DiskTable {
  public:
-  // on_stall_change runs from the event loop after Disk::is_stalled has changed.
-  DiskSet(StoreEnvironment& environment, Callback<> on_stall_change)
-      : environment_(environment), on_stall_change_(std::move(on_stall_change)) {}
+  // on_health_change runs from the event loop after is_stalled or is_suspended has changed.
+  DiskTable(StoreEnvironment& environment, Callback<> on_health_change);
 
   void restore_records(std::span<const DiskRecord> records, size_t columns_per_shelf);
   // Reads the DiskArray's states. Adds new disks, and invalidates replaced and rolled-back ones.
@@ -71,12 +71,15 @@ class DiskSet {
   void handle_tick(size_t disk_index);
   [[nodiscard]] uint64_t get_stall_threshold(const Disk& disk) const;
   void mark_silent_disks_stalled(size_t shelf_index);
+  void suspend_disk(size_t disk_index);
+  void end_suspensions();
 
   StoreEnvironment& environment_;
-  Callback<> on_stall_change_;
+  Callback<> on_health_change_;
   size_t columns_per_shelf_ = 0;
   uint32_t generation_ = 0;
   std::vector<std::unique_ptr<Disk>> disks_;
+  std::unique_ptr<Timer> suspension_timer_;
 };
 
 }  // namespace pairstore::stripes
