@@ -128,8 +128,8 @@ void Transmission::consume_payload(ByteSpan& data) {
   const Request& request = *next_request_;
   const size_t payload_size = request.header.length.get();
   const size_t length = std::min(data.size(), payload_size - received_payload_size_);
-  if (request.validation) {
-    std::ranges::copy(data.first(length), request.buffer.get() + received_payload_size_);
+  if (request.validation && length > 0) {
+    std::memcpy(request.buffer.get() + received_payload_size_, data.data(), length);
   }
   data = data.subspan(length);
   received_payload_size_ += length;
