@@ -31,6 +31,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 pairstore_add_subdirectories(src)
+pairstore_add_subdirectories(bench)
 if(PAIRSTORE_BUILD_TESTS)
   find_package(GTest REQUIRED)
   include(GoogleTest)

@@ -2,6 +2,7 @@ pairstore_add_library(cli
   pairstore_admin
   pairstore_client
   pairstore_dev
+  pairstore_load
   pairstore_nbd
   CLI11::CLI11
   nlohmann_json::nlohmann_json)

@@ -12,7 +12,8 @@ constexpr uint64_t kMaxBufferBytes = 4 * kGiB;
 constexpr uint64_t kMaxTotalBlockCount = uint64_t{1} << 29;  // Each costs 4 bytes of memory.
 constexpr int64_t kMaxIntervalCount = 1'000'000;
 constexpr Duration kMinInterval = std::chrono::milliseconds(1);
-constexpr uint64_t kDefaultQueueDepth = 32;
+constexpr uint64_t kClosedLoopQueueDepth = 32;
+constexpr uint64_t kOpenLoopQueueDepth = 256;
 constexpr uint64_t kDefaultHostsPerVolume = 4;
 constexpr uint32_t kMaxDefaultThreadCount = 4;
 
@@ -59,8 +60,8 @@ Result<Workload> resolve_workload(Workload workload, std::span<const uint64_t> r
 
   const uint64_t hosts_per_volume = divide_rounding_up(workload.host_count, volume_count);
   if (workload.queue_depth == 0) {
-    workload.queue_depth =
-        std::clamp<uint64_t>(min_block_count / hosts_per_volume, 1, kDefaultQueueDepth);
+    const uint64_t max_depth = std::min(min_block_count / hosts_per_volume, kMaxBufferBytes / workload.block_size / workload.host_count);
+    workload.queue_depth = std::clamp<uint64_t>(max_depth, 1, workload.is_open_loop() ? kOpenLoopQueueDepth : kClosedLoopQueueDepth);
   }
   const uint64_t required_block_count =
       workload.is_shared() ? 1 : hosts_per_volume * workload.queue_depth;

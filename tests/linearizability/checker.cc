@@ -65,7 +65,7 @@ Violation make_order_violation(const Cluster& first, const Cluster& second) {
 class ConflictIndex {
  public:
   explicit ConflictIndex(std::vector<Cluster> clusters) : clusters_(std::move(clusters)) {
-    std::ranges::stable_sort(clusters_, {}, &Cluster::get_first_end);
+    std::ranges::sort(clusters_, {}, &Cluster::get_first_end);
     size_t latest = 0;
     for (size_t index = 0; index < clusters_.size(); ++index) {
       if (clusters_[index].get_last_start() > clusters_[latest].get_last_start()) latest = index;
@@ -104,7 +104,7 @@ class ZeroChecker {
   ZeroChecker(const OperationList& writes, const ConflictIndex& unique_clusters)
       : unique_clusters_(unique_clusters), clusters_(writes.begin(), writes.end()) {
     clusters_.emplace_back(&kInitialWrite);
-    std::ranges::stable_sort(clusters_, {}, &Cluster::get_write_start);
+    std::ranges::sort(clusters_, {}, &Cluster::get_write_start);
     Candidates last_to_end;
     for (size_t index = 0; index < clusters_.size(); ++index) {
       const auto ends_earlier = [&](size_t other) {

@@ -1,0 +1,80 @@
+"""A fresh local pair for one trial, and measurements of its processes."""
+
+import contextlib
+import dataclasses
+import os
+import tempfile
+import time
+from pathlib import Path
+from typing import Callable, Iterable, Iterator, Optional
+
+from harness.bench_process import BenchProcess
+from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS, Cluster, JsonObject
+from harness.ports import reserve_ports
+
+Figures = dict[str, float]  # The key names the figure and its unit.
+
+
+@dataclasses.dataclass
+class Testbed:
+    cluster: Cluster
+    duration_seconds: int
+    volume_size: str
+    cleanup: contextlib.ExitStack
+    running_nodes: set[str] = dataclasses.field(
+        default_factory=lambda: {*CONTROLLERS, *SHELVES, *WATCHDOGS})
+
+    def start_load(self, **options: object) -> BenchProcess:
+        """Start a load that runs until its stop() is called."""
+        options = {"duration": "24h", "timeout": "60s", "size": self.volume_size, **options}
+        return self.cleanup.enter_context(BenchProcess(self.cluster, **options))
+
+    def measure_load(self, **options: object) -> JsonObject:
+        """Run a load for the trial's duration. Return its report, with the cores in use added."""
+        load = self.start_load(**options)
+        servers = [self.cluster.get_process_id(node) for node in self.running_nodes]
+        get_server_cores = start_cpu_meter(servers)
+        get_generator_cores = start_cpu_meter([load.process.pid])
+        time.sleep(self.duration_seconds)
+        cores = {"server_cores": get_server_cores(), "generator_cores": get_generator_cores()}
+        return load.stop() | cores
+
+
+Scenario = Callable[[Testbed], Figures]
+
+
+def read_cpu_seconds(process_ids: Iterable[int]) -> float:
+    """Return the user and system time of the processes, with all their threads."""
+    ticks = 0
+    for process_id in process_ids:
+        fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+        ticks += int(fields[11]) + int(fields[12])
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
+def start_cpu_meter(process_ids: list[int]) -> Callable[[], float]:
+    """Return a function that gives the mean number of cores used since this call."""
+    start_time, start_cpu = time.monotonic(), read_cpu_seconds(process_ids)
+    return lambda: (read_cpu_seconds(process_ids) - start_cpu) / (time.monotonic() - start_time)
+
+
+@contextlib.contextmanager
+def start_pair(binary: Path, disk_directory: Path, journal_directory: Optional[Path],
+               up_options: list[str]) -> Iterator[Cluster]:
+    """Run `dev up` with the production defaults in a temporary directory."""
+    with contextlib.ExitStack() as cleanup:
+
+        def create_directory(parent: Path) -> Path:
+            directory = tempfile.TemporaryDirectory(prefix="pairstore-bench-", dir=parent)
+            return Path(cleanup.enter_context(directory)).resolve()
+
+        cluster = Cluster(create_directory(disk_directory), binary=binary)
+        if journal_directory:
+            for controller in CONTROLLERS:
+                (cluster.directory / controller).mkdir()
+                journal = create_directory(journal_directory) / "journal"
+                (cluster.directory / controller / "journal").symlink_to(journal)
+        base_port = cleanup.enter_context(reserve_ports())
+        with cluster:
+            cluster.run_dev("up", "--base-port", base_port, *up_options)
+            yield cluster

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "load/load_runner.h"
+
+namespace pairstore {
+
+void print_report_tables(const LoadReport& report);
+void print_report_json(const LoadReport& report);
+
+}  // namespace pairstore
