@@ -15,6 +15,11 @@ proto::Reservation assign_next_epoch(proto::Reservation reservation, const Shelf
   return reservation;
 }
 
+bool is_same_session(const std::optional<proto::ShelfState>& first,
+                     const std::optional<proto::ShelfState>& second) {
+  return first && second && first->session_token() == second->session_token();
+}
+
 }  // namespace
 
 uint64_t get_majority_value(std::array<uint64_t, kShelfCount> values) {
@@ -34,17 +39,25 @@ Mailbox::Mailbox(Clock& clock, const PoolLocator& pool, ShelfClients& shelves,
       heartbeat_timer_(clock, pool.get_settings().detection.heartbeat_interval,
                        [this] { send_heartbeat(); }) {}
 
-Task<Status> Mailbox::adopt_record() {
+Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
+  const Settings::Detection& settings = pool_.get_settings().detection;
+  ShelfStates states;
   Result<MailboxQuorum> quorum;
   const auto has_quorum = [&] {
-    ShelfStates states;
-    for (size_t index = 0; index < kShelfCount; ++index)
+    for (size_t index = 0; index < kShelfCount; ++index) {
       states[index] = reservation_.get_shelf_state(index);
+    }
     quorum = find_mailbox_quorum(pool_, states, journal_.get_shelf_versions());
     return quorum.has_value();
   };
-  co_await condition_.wait_until(has_quorum, pool_.get_settings().detection.shelf_timeout);
+  co_await condition_.wait_until(has_quorum, settings.shelf_timeout);
+  // The record that the caller has read may be on the slowest shelf only.
+  co_await condition_.wait_until(
+      [&] { return !has_quorum() || quorum->record.epoch() >= observed_epoch; },
+      settings.heartbeat_interval);
   if (!quorum) co_return forward_error(quorum);
+  const Status status = co_await confirm_reservations(quorum->voters);
+  if (!status) co_return status;
 
   record_ = std::move(quorum->record);
   adopted_version_ = get_record_version(record_);
@@ -56,10 +69,39 @@ Task<Status> Mailbox::adopt_record() {
     }
   }
   for (size_t index = 0; index < kShelfCount; ++index) {
-    if (quorum->voters[index]) reservation_.grant_vote(index);
+    if (quorum->voters[index] &&
+        is_same_session(states[index], reservation_.get_shelf_state(index))) {
+      reservation_.grant_vote(index);
+    }
     handle_shelf_change(index);
   }
   co_return Status();
+}
+
+// The reserve replies arrived at different times, and the first shelf may since have lost its disks
+// and been repaired by the former owner. Two reservations that held at one instant prevent that: a
+// repair needs both other shelves.
+Task<Status> Mailbox::confirm_reservations(std::bitset<kShelfCount> voters) {
+  struct Tally {
+    size_t reply_count = 0;
+    size_t confirmation_count = 0;
+  };
+  const auto tally = std::make_shared<Tally>();
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (!voters[index]) continue;
+    reservation_.send_request(index, {.opcode = ShelfOpcode::kCheckReservation}, {},
+                              [this, tally](const Result<ByteSpan>& reply) {
+                                ++tally->reply_count;
+                                if (reply) ++tally->confirmation_count;
+                                condition_.notify_all();
+                              });
+  }
+  co_await condition_.wait_until([&] {
+    return tally->confirmation_count >= kShelfMajority || tally->reply_count == voters.count();
+  });
+  if (tally->confirmation_count >= kShelfMajority) co_return Status();
+  record_probe("mailbox.reservation_lost_before_adoption");
+  co_return make_error(ErrorCode::kUnavailable, "a shelf failed while the pool was being reserved");
 }
 
 void Mailbox::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> change) {

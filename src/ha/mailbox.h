@@ -28,7 +28,7 @@ class Mailbox {
           proto::Reservation reservation, Callbacks callbacks);
 
   // The prepare phase: waits for a reserved majority and adopts its newest record.
-  Task<Status> adopt_record();
+  Task<Status> adopt_record(Epoch observed_epoch);
 
   // The last record adopted or written, which may not have a majority yet.
   [[nodiscard]] const proto::MailboxRecord& get_record() const { return record_; }
@@ -56,6 +56,7 @@ class Mailbox {
     std::bitset<kShelfCount> is_pending;
   };
 
+  Task<Status> confirm_reservations(std::bitset<kShelfCount> voters);
   void handle_shelf_change(size_t shelf_index);
   void evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfState& state);
   void record_log_disk_id(size_t shelf_index);

@@ -51,7 +51,7 @@ Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
 
   while (true) {
     Result<MailboxQuorum> quorum = find_mailbox_quorum(pool_, round->states, versions_before_read);
-    if (quorum) co_return std::move(quorum->record);
+    if (quorum) co_return find_newest_record(std::move(quorum->record));
     if (round->pending_count == 0) co_return forward_error(quorum);
     co_await reply_condition_.wait();
   }
@@ -62,6 +62,16 @@ bool MailboxReader::is_owner_silent() const {
                                 kShelfMajority);
 }
 
+// Includes the slowest shelf's reply to an earlier read. Otherwise two controllers whose fastest
+// majorities differ could each wait forever for the other.
+proto::MailboxRecord MailboxReader::find_newest_record(proto::MailboxRecord newest) const {
+  for (const ShelfView& view : views_) {
+    if (view.state && get_record_version(view.record) > get_record_version(newest))
+      newest = view.record;
+  }
+  return newest;
+}
+
 void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfState> state) {
   ShelfView& view = views_[shelf_index];
   if (!state || !view.state || state->heartbeat_count() != view.state->heartbeat_count()) {
@@ -69,7 +79,10 @@ void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfS
   }
   view.is_owner_silent =
       view.heartbeat_silence.has_exceeded(pool_.get_settings().detection.peer_timeout);
-  if (state) update_known_versions(known_versions_, shelf_index, decode_mailbox_record(*state));
+  if (state) {
+    view.record = decode_mailbox_record(*state);
+    update_known_versions(known_versions_, shelf_index, view.record);
+  }
   view.state = std::move(state);
 }
 

@@ -28,11 +28,13 @@ class MailboxReader {
  private:
   struct ShelfView {
     std::optional<proto::ShelfState> state;
+    proto::MailboxRecord record;  // Decoded from state.
     size_t pending_count = 0;
     SilenceDetector heartbeat_silence;
     bool is_owner_silent = false;
   };
 
+  [[nodiscard]] proto::MailboxRecord find_newest_record(proto::MailboxRecord newest) const;
   void handle_reply(size_t shelf_index, std::optional<proto::ShelfState> state);
 
   PoolLocator pool_;

@@ -193,11 +193,11 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Ownership& owner
 
   // Step 3: fence the former owner, and check the record again.
   record_probe("takeover.started");
-  Status status = co_await mailbox.adopt_record();
+  Status status = co_await mailbox.adopt_record(request.observed_epoch);
   if (!status) co_return forward_error(status);
   record_probe("takeover.reserved");
   const proto::MailboxRecord adopted = mailbox.get_record();
-  if (adopted.epoch() != request.observed_epoch) {
+  if (adopted.epoch() > request.observed_epoch) {
     co_return make_error(ErrorCode::kUnavailable, "the pool has moved on to epoch {}",
                          adopted.epoch());
   }
