@@ -58,9 +58,16 @@ Json describe_shelf(PairViews views, size_t index) {
   return {{"name", pair.shelves[index].name}, {"pair", pair.name}, {"state", kStateNames[state]}};
 }
 
+// Returns null unless the job is running.
+Json describe_progress(bool is_running, const proto::Progress& progress) {
+  if (!is_running) return nullptr;
+  return {{"completed_bytes", progress.completed_bytes()}, {"total_bytes", progress.total_bytes()}};
+}
+
 Json describe_pool(const PoolView& view) {
   const PoolConfig& pool = view.pool.get_pool();
   const proto::PoolStatus& reply = view.get_best_reply();
+  const proto::RedundancyStatus& redundancy = reply.redundancy();
   const std::string takeover_obstacle = view.get_takeover_obstacle();
   const uint64_t journal_size_bytes = reply.journal_size_bytes() != 0
                                           ? reply.journal_size_bytes()
@@ -83,6 +90,10 @@ Json describe_pool(const PoolView& view) {
           {"used_bytes", reply.used_bytes()},
           {"capacity_bytes", pool.capacity_bytes},
           {"degraded_bytes", reply.degraded_bytes()},
+          {"rebuild", describe_progress(redundancy.has_rebuild(), redundancy.rebuild())},
+          {"scrub", describe_progress(redundancy.has_scrub(), redundancy.scrub())},
+          {"completed_scrub_count", redundancy.completed_scrub_count()},
+          {"lost_row_count", redundancy.lost_row_count()},
           {"session_count", reply.session_count()},
           {"duplicate_request_count", reply.duplicate_request_count()},
           {"relay_count", view.replies[0].value_or(proto::PoolStatus()).relay_count() +
@@ -127,7 +138,17 @@ void append_pool_notes(const Json& pool, Table& notes) {
                  : "Taken over: waiting for automatic giveback");
   }
   if (pool["degraded_bytes"] != 0) {
-    add_note(format_rounded_size(pool["degraded_bytes"]) + " of data has reduced redundancy");
+    add_note(format_rounded_size(pool["degraded_bytes"]) +
+             " of data has reduced redundancy; see `pairstore disk list`");
+  }
+  for (const auto& [key, label] :
+       {std::pair("rebuild", "Rebuilding: "), {"scrub", "Scrubbing: "}}) {
+    if (pool[key].is_null()) continue;
+    add_note(label + format_usage(pool[key]["completed_bytes"], pool[key]["total_bytes"]));
+  }
+  if (pool["lost_row_count"] != 0) {
+    add_note("The last scrub could not repair " + pool["lost_row_count"].dump() +
+             " rows; `pairstore check` lists the blocks that are lost");
   }
 }
 

@@ -28,6 +28,8 @@ struct ShelfConfig {
   std::string directory;  // Holds the "*.disk" files.
 };
 
+inline constexpr size_t kMaxDataDisksPerShelf = 8;
+
 struct PoolConfig {
   std::string name;
   size_t home_owner_index = 0;  // Index in PairConfig::controllers.

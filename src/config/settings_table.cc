@@ -60,6 +60,15 @@ Setting bind_count(std::string_view key, uint64_t& member) {
   return bind_value(key, member, parse_count, std::to_string(member));
 }
 
+Setting bind_rate(std::string_view key, uint64_t& bytes_per_second) {
+  const auto parse_value = [](std::string_view text) -> Result<uint64_t> {
+    auto size_bytes = parse_size(text);
+    if (!size_bytes || *size_bytes >= kMiB) return size_bytes;
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is too low; use at least 1M", text);
+  };
+  return bind_value(key, bytes_per_second, parse_value, add_quotes(format_size(bytes_per_second)));
+}
+
 Setting bind_boolean(std::string_view key, bool& member) {
   return bind_value(key, member, make_choice_parser({"false", "true"}), fmt::to_string(member));
 }
@@ -89,6 +98,9 @@ std::vector<Setting> bind_settings(Settings& settings) {
       bind_duration("checkpoint.interval", settings.checkpoint.interval),
       bind_duration("session.expiry", settings.session.expiry),
       bind_count("session.max_count", settings.session.max_count),
+      bind_rate("rebuild.bytes_per_second", settings.rebuild.bytes_per_second),
+      bind_rate("scrub.bytes_per_second", settings.scrub.bytes_per_second),
+      bind_duration("scrub.interval", settings.scrub.interval),
   };
 }
 

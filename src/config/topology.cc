@@ -28,6 +28,15 @@ std::vector<PoolLocator> list_pools(const ClusterConfig& config) {
   return pools;
 }
 
+Result<PoolLocator> find_pool(const ClusterConfig& config, std::string_view name) {
+  std::vector<std::string_view> known_names;
+  for (const PoolLocator& pool : list_pools(config)) {
+    if (known_names.emplace_back(pool.get_pool().name) == name) return pool;
+  }
+  return make_error(ErrorCode::kNotFound, "the cluster has no pool '{}'; use one of: {}", name,
+                    fmt::join(known_names, ", "));
+}
+
 std::string get_watchdog_name(const ControllerConfig& controller) {
   return controller.name + "-watchdog";
 }

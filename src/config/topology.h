@@ -16,6 +16,7 @@ struct ControllerLocator {
 Result<ControllerLocator> find_controller(const ClusterConfig& config, std::string_view name);
 
 std::vector<PoolLocator> list_pools(const ClusterConfig& config);
+Result<PoolLocator> find_pool(const ClusterConfig& config, std::string_view name);
 
 std::string get_watchdog_name(const ControllerConfig& controller);
 

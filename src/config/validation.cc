@@ -13,7 +13,6 @@ namespace pairstore {
 namespace {
 
 constexpr size_t kMaxNameLength = 63;
-constexpr size_t kMaxDataDisksPerShelf = 8;
 constexpr uint64_t kMaxJournalRegionSize = 64 * kGiB;
 constexpr uint64_t kMaxPoolCapacity = 1024 * kTiB;
 

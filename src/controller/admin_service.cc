@@ -1,6 +1,23 @@
 #include "controller/admin_service.h"
 
 namespace pairstore {
+namespace {
+
+Status execute_disk_request(const Coordinator& coordinator, const proto::AdminRequest& request) {
+  const Result<DiskManager*> disks = coordinator.get_disk_manager();
+  if (!disks) return forward_error(disks);
+  if (request.has_start_scrub()) {
+    (*disks)->start_scrub();
+    return {};
+  }
+  const auto saturate_index = [](uint32_t index) {
+    return static_cast<uint16_t>(std::min<uint32_t>(index, UINT16_MAX));
+  };
+  return (*disks)->fail_disk({saturate_index(request.fail_disk().shelf_index()),
+                              saturate_index(request.fail_disk().slot_index())});
+}
+
+}  // namespace
 
 void AdminService::add_connection(std::unique_ptr<Connection> connection) {
   sessions_.push_front({.connection = std::move(connection)});
@@ -43,6 +60,10 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
     }
     case proto::AdminRequest::kTestAlert:
       status = co_await coordinator_.test_alert();
+      break;
+    case proto::AdminRequest::kFailDisk:
+    case proto::AdminRequest::kStartScrub:
+      status = execute_disk_request(coordinator_, request);
       break;
     case proto::AdminRequest::OPERATION_NOT_SET:
       status = make_error(ErrorCode::kInvalidArgument, "this release does not know the request");

@@ -33,6 +33,8 @@ class Coordinator {
   Task<Status> hand_over();
   Task<Result<TakeoverResult>> take_over(const proto::AdminRequest::TakeOver& options);
   Task<Status> test_alert();
+  // The result is valid until control returns to the event loop.
+  [[nodiscard]] Result<DiskManager*> get_disk_manager() const;
 
  private:
   struct OperatorTakeover {

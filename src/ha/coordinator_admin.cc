@@ -50,10 +50,21 @@ proto::PoolStatus Coordinator::get_status() const {
   const StoreUsage usage = ownership_->get_store().get_usage();
   status.set_used_bytes(usage.used_bytes);
   status.set_degraded_bytes(usage.degraded_bytes);
+  if (const auto disks = get_disk_manager()) {
+    *status.mutable_redundancy() = (*disks)->get_redundancy_status();
+  }
   for (size_t index = 0; index < kShelfCount; ++index) {
     status.add_shelves(get_shelf_state(ownership_->get_mailbox().get_reservation(), index));
   }
   return status;
+}
+
+Result<DiskManager*> Coordinator::get_disk_manager() const {
+  if (!is_serving()) {
+    return make_error(ErrorCode::kNotOwner, "{} does not serve the pool", node_.get_name());
+  }
+  if (DiskManager* disks = ownership_->get_store().get_disk_manager()) return disks;
+  return make_error(ErrorCode::kFailedPrecondition, "the pool's store has no disk management");
 }
 
 Task<Status> Coordinator::hand_over() {

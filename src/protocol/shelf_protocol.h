@@ -36,6 +36,11 @@ enum class ShelfOpcode : uint16_t {
   kWriteDurable = 8,
   // Success means that every kWrite to the disk acknowledged under this token is durable.
   kSync = 9,
+
+  // From an operator, without a reservation, and in order with kInspect. Opens the file of a data
+  // disk again, or that of the first unused slot, creating it if it is missing, and gives the disk
+  // a new ID. Invalidates the session token. Answered with proto::ShelfState.
+  kInstallDisk = 10,
 };
 
 // The body of a kShelfRequest frame, followed by the payload.

@@ -35,6 +35,8 @@ DiskSet::DiskSet(Runtime& runtime)
     : runtime_(runtime), record_slots_(kMailboxMagic, kMailboxSlotSize) {}
 
 Status DiskSet::open_disks(const PoolLocator& pool, size_t shelf_index) {
+  pool_ = pool;
+  shelf_index_ = shelf_index;
   const size_t disk_count = kFirstDataDiskIndex + pool.get_pool().data_disks_per_shelf;
   bool is_any_file_open = false;
   for (uint32_t disk_index = 0; disk_index < disk_count; ++disk_index) {
@@ -158,6 +160,30 @@ Task<Status> DiskSet::write_mailbox(std::string record) {
     record_ = std::move(record);
   }
   co_return record_status_;
+}
+
+Task<Result<proto::ShelfState>> DiskSet::install_disk(uint32_t disk_index) {
+  const size_t last_index =
+      std::min(disks_.size(), kFirstDataDiskIndex + kMaxDataDisksPerShelf - 1);
+  if (disk_index < kFirstDataDiskIndex || disk_index > last_index) {
+    co_return make_error(ErrorCode::kInvalidArgument, "disk_index {} is not in the range {} to {}",
+                         disk_index, kFirstDataDiskIndex, last_index);
+  }
+  record_probe("shelf.disk_installed");
+  session_token_.reset();  // The owner learns of the disk when it reserves again.
+  if (disk_index == disks_.size()) {
+    disks_.emplace_back();
+  } else {
+    co_await disks_[disk_index]->wait_until_idle();
+  }
+  std::unique_ptr<ShelfDisk>& disk = disks_[disk_index];
+  disk.reset();  // Releases the lock on the file.
+  const ShelfDiskConfig config = make_disk_config(pool_, shelf_index_, disk_index);
+  disk = std::make_unique<ShelfDisk>(
+      runtime_, config, runtime_.open_disk_file(config.path, kDiskLabelSize + config.size_bytes));
+  co_await disk->load_label();
+  co_await disk->assign_new_id();
+  co_return get_state();
 }
 
 Status DiskSet::check_session(const ShelfRequest& request) const {

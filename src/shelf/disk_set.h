@@ -25,6 +25,9 @@ class DiskSet {
   Task<Result<proto::ShelfState>> reserve_disks(proto::Reservation reservation);
   Task<Status> write_mailbox(std::string record);
 
+  // Implements ShelfOpcode::kInstallDisk.
+  Task<Result<proto::ShelfState>> install_disk(uint32_t disk_index);
+
   // The fence. Call it immediately before request's I/O starts.
   [[nodiscard]] Status check_session(const ShelfRequest& request) const;
   Status record_heartbeat();
@@ -44,6 +47,8 @@ class DiskSet {
   Task<Status> load_record();
 
   Runtime& runtime_;
+  PoolLocator pool_;
+  size_t shelf_index_ = 0;
   std::vector<std::unique_ptr<ShelfDisk>> disks_;
   proto::Reservation reservation_;
   std::optional<uint64_t> session_token_;  // Empty until a reserve has completed.

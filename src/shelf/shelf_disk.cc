@@ -87,6 +87,14 @@ Task<> ShelfDisk::write_label(proto::Reservation reservation) {
   set_status(std::move(status));
 }
 
+Task<> ShelfDisk::assign_new_id() {
+  if (!is_label_loaded()) co_return;
+  proto::DiskLabel label = label_;
+  label.set_disk_id(runtime_.generate_random() | 1U);
+  Status status = co_await store_label(std::move(label));
+  set_status(std::move(status));
+}
+
 Task<Status> ShelfDisk::store_label(proto::DiskLabel label) {
   const auto slot = label_slots_.prepare_write(view_as_bytes(label.SerializeAsString()));
   Completion<Status> completion;

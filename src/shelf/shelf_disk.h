@@ -29,6 +29,8 @@ class ShelfDisk {
   Task<> load_label();
   // Sets the status. Does nothing unless the label is loaded, so a foreign file is never written.
   Task<> write_label(proto::Reservation reservation);
+  // The same for a new disk ID, which makes the owner rebuild the disk's contents.
+  Task<> assign_new_id();
 
   // These three require a loaded label.
   void read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete);

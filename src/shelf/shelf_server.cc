@@ -79,6 +79,7 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
       case ShelfOpcode::kInspect:
       case ShelfOpcode::kReserve:
       case ShelfOpcode::kWriteMailbox:
+      case ShelfOpcode::kInstallDisk:
         control_queue_.push_back({request, copy_bytes(payload)});
         control_condition_.notify_all();
         return;
@@ -150,6 +151,9 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
     if (!status) co_return forward_error(status);
     if (request.opcode == ShelfOpcode::kInspect) co_return disks_.get_state();
     if (request.opcode == ShelfOpcode::kReserve) co_return co_await reserve_disks(payload);
+    if (request.opcode == ShelfOpcode::kInstallDisk) {
+      co_return co_await disks_.install_disk(request.disk_index);
+    }
     status = disks_.check_session(request);
     if (status) status = co_await disks_.write_mailbox(std::string(view_as_text(payload)));
     if (!status) co_return forward_error(status);

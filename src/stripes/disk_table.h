@@ -7,7 +7,7 @@
 
 namespace pairstore::stripes {
 
-inline constexpr size_t kMaxDiskCount = kShelfCount * 128;
+inline constexpr size_t kMaxDiskCount = kShelfCount * kMaxDataDisksPerShelf;
 
 // Disk indexes alternate between the shelves, so adding slots does not change them.
 using DiskMask = std::bitset<kMaxDiskCount>;

@@ -25,7 +25,7 @@ Status check_geometry(const Geometry& geometry, size_t disk_count, const PoolCon
       disk_count < geometry.columns_per_shelf * kShelfCount || disk_count > kMaxDiskCount) {
     return make_error(ErrorCode::kInvalidArgument,
                       "pool {} has {} data disks; set data_disks_per_shelf to between 1 and {}",
-                      pool.name, disk_count, kMaxDiskCount / kShelfCount);
+                      pool.name, disk_count, kMaxDataDisksPerShelf);
   }
   const uint64_t min_size_bytes =
       uint64_t{geometry.extents_per_disk} * std::max(geometry.rows_per_extent, 2U) * kBlockSize;

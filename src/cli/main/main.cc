@@ -6,10 +6,10 @@
 
 int main(int argc, char** argv) {
   constexpr std::array kCommands{
-      pairstore::add_status_command,  pairstore::add_volume_commands,
-      pairstore::add_attach_command,  pairstore::add_failover_commands,
-      pairstore::add_bench_command,   pairstore::add_dev_commands,
-      pairstore::add_daemon_commands,
+      pairstore::add_status_command, pairstore::add_volume_commands,
+      pairstore::add_attach_command, pairstore::add_failover_commands,
+      pairstore::add_disk_commands,  pairstore::add_bench_command,
+      pairstore::add_dev_commands,   pairstore::add_daemon_commands,
   };
   return pairstore::run_command_line(kCommands, argc, argv);
 }
