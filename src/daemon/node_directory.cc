@@ -18,7 +18,7 @@ constexpr Duration kLockRetryInterval = std::chrono::milliseconds(5);
 
 Result<FileDescriptor> open_and_lock(const std::string& path, int open_flags, Duration timeout) {
   FileDescriptor file(open(path.c_str(), open_flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!file.is_valid()) return make_errno_error("open", path);
+  if (!file.is_open()) return make_errno_error("open", path);
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return make_errno_error("lock", path);

@@ -21,14 +21,14 @@ sigset_t make_handled_signal_set() {
   return signals;
 }
 
+}  // namespace
+
 void raise_descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
 }
-
-}  // namespace
 
 // If standard error blocks, the oldest queued lines are dropped, so no event loop waits for it.
 class ProcessEnvironment::AsyncLogging {

@@ -4,6 +4,9 @@
 
 namespace pairstore {
 
+// Raises the soft limit on open file descriptors to the hard limit.
+void raise_descriptor_limit();
+
 // The process-wide state of a daemon: signal mask, descriptor limit and asynchronous logging to
 // standard error. Construct it before any other thread exists. Destroying it flushes the log.
 class ProcessEnvironment {

@@ -54,7 +54,7 @@ Result<ProcessCommand> read_process_command(pid_t process_id) {
 
 Result<ProcessHandle> ProcessHandle::open(pid_t process_id) {
   FileDescriptor pidfd(pidfd_open(process_id, 0));
-  if (!pidfd.is_valid()) return make_errno_error("open process", std::to_string(process_id));
+  if (!pidfd.is_open()) return make_errno_error("open process", std::to_string(process_id));
   return ProcessHandle(process_id, std::move(pidfd));
 }
 
@@ -68,7 +68,7 @@ Result<ProcessHandle> ProcessHandle::spawn_detached(ProcessCommand command) {
     posix_spawnattr_destroy(&attributes);
   };
 
-  if (command.log_file.is_valid()) {
+  if (command.log_file.is_open()) {
     posix_spawn_file_actions_adddup2(&actions, command.log_file.get(), STDOUT_FILENO);
     posix_spawn_file_actions_adddup2(&actions, command.log_file.get(), STDERR_FILENO);
   }

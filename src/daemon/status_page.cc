@@ -74,7 +74,7 @@ Result<std::unique_ptr<StatusPage>> StatusPage::publish(const std::string& node_
   const std::string link_path = get_link_path(node_directory);
   unlink(link_path.c_str());
   FileDescriptor file(memfd_create(name->c_str(), MFD_CLOEXEC));
-  if (!file.is_valid() || ftruncate(file.get(), sizeof(Layout)) != 0) {
+  if (!file.is_open() || ftruncate(file.get(), sizeof(Layout)) != 0) {
     return make_errno_error("create", "the status page");
   }
   auto page = map_page(file);
@@ -98,7 +98,7 @@ Result<std::unique_ptr<StatusPage>> StatusPage::publish(const std::string& node_
 Result<std::unique_ptr<StatusPage>> StatusPage::attach(const std::string& node_directory) {
   const std::string link_path = get_link_path(node_directory);
   const FileDescriptor target(open(link_path.c_str(), O_PATH | O_CLOEXEC));
-  if (!target.is_valid() && errno != ENOENT) return make_errno_error("open", link_path);
+  if (!target.is_open() && errno != ENOENT) return make_errno_error("open", link_path);
   const auto name = make_memfd_name(node_directory);
   if (!name) return forward_error(name);
 
@@ -109,7 +109,7 @@ Result<std::unique_ptr<StatusPage>> StatusPage::attach(const std::string& node_d
     return make_error(ErrorCode::kNotFound, "no controller is running in {}", node_directory);
   }
   const FileDescriptor file(open(target_path.c_str(), O_RDWR | O_CLOEXEC));
-  if (!file.is_valid()) return make_errno_error("open", link_path);
+  if (!file.is_open()) return make_errno_error("open", link_path);
   return map_page(file);
 }
 
@@ -135,7 +135,7 @@ std::atomic<uint64_t>& StatusPage::get_progress_counter(size_t loop_index) {
 }
 
 void StatusPage::report_exit() {
-  if (!published_file_.is_valid()) return;
+  if (!published_file_.is_open()) return;
   pthread_mutex_unlock(&layout_->liveness_mutex);
   published_file_ = FileDescriptor();
 }

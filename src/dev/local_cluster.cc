@@ -25,7 +25,7 @@ constexpr Duration kStatusPollInterval = std::chrono::milliseconds(50);
 Status write_private_file(const fs::path& path, std::string_view contents) {
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (file.is_valid() &&
+  if (file.is_open() &&
       write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
       fsync(file.get()) == 0 && rename(temporary_path.c_str(), path.c_str()) == 0) {
     return {};

@@ -161,7 +161,7 @@ Result<NodeProcesses::StartedNode> NodeProcesses::spawn_node(const LocalNode& no
       .working_directory = cluster_directory_,
       .log_file = FileDescriptor(
           open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR))};
-  if (!command.log_file.is_valid()) return make_errno_error("open", log_file.string());
+  if (!command.log_file.is_open()) return make_errno_error("open", log_file.string());
   for (char** entry = environ; *entry != nullptr; ++entry) command.environment.emplace_back(*entry);
   const off_t log_offset = lseek(command.log_file.get(), 0, SEEK_END);
   Result<ProcessHandle> process = ProcessHandle::spawn_detached(std::move(command));
