@@ -43,6 +43,13 @@ struct Settings {
     Duration interval = std::chrono::seconds(1);
   } checkpoint;
 
+  struct Store {
+    // Memory per pool for block map pages. 0 selects 1/1792 of the capacity, and at least 256 MiB.
+    uint64_t map_cache_size = 0;
+    // Memory per pool for data blocks that hosts have read.
+    uint64_t read_cache_size = 256 * kMiB;
+  } store;
+
   struct Rebuild {
     // Limit on the data per second and pool whose redundancy is restored in place.
     uint64_t bytes_per_second = 400 * kMiB;

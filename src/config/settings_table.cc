@@ -52,7 +52,7 @@ Setting bind_duration(std::string_view key, Duration& member,
   return bind_value(key, member, parse_value, add_quotes(format_duration(member)));
 }
 
-[[maybe_unused]] Setting bind_size(std::string_view key, uint64_t& member) {
+Setting bind_size(std::string_view key, uint64_t& member) {
   return bind_value(key, member, parse_size, add_quotes(format_size(member)));
 }
 
@@ -96,6 +96,8 @@ std::vector<Setting> bind_settings(Settings& settings) {
       bind_boolean("giveback.automatic", settings.giveback.automatic),
       bind_duration("giveback.stable_period", settings.giveback.stable_period, Duration::zero()),
       bind_duration("checkpoint.interval", settings.checkpoint.interval),
+      bind_size("store.map_cache_size", settings.store.map_cache_size),
+      bind_size("store.read_cache_size", settings.store.read_cache_size),
       bind_duration("session.expiry", settings.session.expiry),
       bind_count("session.max_count", settings.session.max_count),
       bind_rate("rebuild.bytes_per_second", settings.rebuild.bytes_per_second),

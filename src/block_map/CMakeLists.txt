@@ -1,0 +1,1 @@
+pairstore_add_library(block_map pairstore_buffered_tree)

@@ -1,0 +1,1 @@
+pairstore_add_library(buffered_tree pairstore_segment_log)

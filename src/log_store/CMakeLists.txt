@@ -1,0 +1,1 @@
+pairstore_add_library(log_store pairstore_block_map)

@@ -1,0 +1,1 @@
+pairstore_add_library(segment_log pairstore_stripes)
