@@ -1,6 +1,7 @@
 #include "uring/uring_runtime.h"
 
 #include <absl/strings/numbers.h>
+#include <sys/prctl.h>
 
 #include <fstream>
 
@@ -40,6 +41,7 @@ class LinuxRuntime final : public UringRuntime {
   Status watch_callback_queue() { return callback_source_.watch_queue(); }
 
   void run() override {
+    prctl(PR_SET_TIMERSLACK, 1UL);  // By default the kernel delays this thread's timers by 50 us.
     run_until([this] { return is_stop_requested_.load(); });
     is_stop_requested_ = false;
     run_iteration(Duration::zero());  // For callbacks that were posted just before stop().
