@@ -1,0 +1,202 @@
+// A model of one pool on two controllers and three shelves. This file says when each step can run.
+// README.md describes the bounds (MAX_*) and the mutations (SKIP_*), which check.sh defines.
+
+#include "state.pml"
+#include "properties.pml"
+#include "mailbox.pml"
+#include "replication.pml"
+#include "takeover.pml"
+
+unsigned fault_count : 3;
+unsigned write_count : 2;
+unsigned checkpoint_count : 2;
+unsigned resync_count : 2;
+unsigned shelf_loss_count : 2;
+bool is_environment_stopped;
+
+// Shelves are interchangeable, so sorting them after each step merges up to six equivalent states.
+c_code {
+  static int compare_shelves(const void* a, const void* b) {
+    return memcmp(a, b, sizeof(struct Shelf));
+  }
+}
+
+// One atomic step of controller c, possibly with shelf s.
+#define STEP(guard, action) d_step { \
+  guard -> printf("controller %d: ", c); printf(#action); printf("\n"); action; \
+  c_code { qsort(now.shelves, 3, sizeof(struct Shelf), compare_shelves); } }
+#define OPTIONAL_STEP(guard, action) STEP(!is_environment_stopped && (guard), action)
+#define FAULT(guard, action) \
+  OPTIONAL_STEP(fault_count < MAX_FAULTS && (guard), fault_count++; action)
+
+#define has_epoch(controller) (controller.role != DOWN && controller.role != STANDBY)
+#ifdef CHECK_SERVICE
+// Fairness: all three shelves answer mailbox reads and reservations in time.
+#define is_read_fair (get_order(shelf.record) <= get_order(newest_reply))
+#define is_adoption_fair (count_sessions(vote != UNRESERVED) == 3)
+#else
+#define is_read_fair true
+#define is_adoption_fair true
+#endif
+#define can_start_takeover(is_from_disk_log) \
+  (self.role == STANDBY && can_read_mailbox && is_read_fair && \
+   next_epoch <= MAX_EPOCH && is_takeover_allowed(newest_reply, is_from_disk_log))
+#define can_start_from_disk_log (can_start_takeover(true) && newest_reply.owner != c)
+#define expects_mirror (self.mirror_phase == CATCHING_UP || \
+  self.mirror_phase == WRITING_IN_SYNC || self.mirror_phase == MIRRORED)
+
+inline crash_controller() {
+  self.is_indexed = false;
+  end_epoch();
+  self.role = DOWN;
+  self.epoch = 0;
+  partner.connection = CLOSED
+}
+
+// The journal loses the records from first_lost_lsn on, and gets a new ID at the next start.
+inline lose_power(first_lost_lsn) {
+  for (k : first_lost_lsn .. MAX_LSN) { self.journal.slots[k - 1] = 0 }
+  last_journal_id++;
+  self.journal_id = last_journal_id;
+  has_lost_journal = true;
+  crash_controller()
+}
+
+inline cut_link() {
+  self.connection = CLOSED;
+  self.partner_head = 0
+}
+
+inline erase_shelf() {
+  shelf_loss_count++;
+  shelf.epoch = 0;
+  shelf.holder = NO_HOLDER;
+  copy_record(shelf.record, empty_record);
+  erase_records(shelf.log, MAX_LSN)
+}
+
+proctype run_controller(bit c) {
+end:
+  do
+  :: STEP(self.role == RESERVING && is_majority_confirmed && is_adoption_fair,
+          adopt_record())
+  :: STEP(self.role == READING_LOG && has_majority(has_returned_log), merge_disk_log())
+  :: STEP(self.role == CLAIMING && self.is_record_durable, start_serving())
+
+  :: STEP(self.connection == ACCEPTED && self.mirrored_lsn < get_lsn(self.head), mirror_record())
+  :: STEP(self.role == SERVING && self.committed != self.head && is_mirror_satisfied &&
+          is_log_satisfied, commit_record())
+  :: STEP(self.has_stale_read && is_ownership_confirmed, check_read_reply())
+  :: STEP(self.role == SERVING && self.is_record_durable && self.tail != self.record.checkpoint &&
+          (self.connection == CLOSED || self.mirrored_lsn >= get_lsn(self.record.checkpoint)),
+          free_journal())
+
+  :: STEP(expects_mirror && (self.connection == CLOSED || partner.role == DOWN), write_stale())
+  :: STEP(self.mirror_phase == WRITING_STALE && self.is_record_durable, drop_mirror())
+  :: STEP(self.mirror_phase == WRITING_RESYNCING && self.is_record_durable,
+          connect_mirror(CATCHING_UP, self.tail))
+  :: STEP(self.connection == ACCEPTED && !self.is_mirror_required &&
+          self.mirrored_lsn >= get_lsn(self.committed), self.is_mirror_required = true)
+  :: STEP(self.mirror_phase == CATCHING_UP && self.is_mirror_required &&
+          self.mirrored_lsn >= get_lsn(self.record.committed), write_in_sync())
+  :: STEP(self.mirror_phase == WRITING_IN_SYNC && self.is_record_durable, stop_disk_log())
+
+  // Hosts. A read that arrives while the controller has every acknowledged record cannot be stale.
+  :: OPTIONAL_STEP(self.role == SERVING && write_count < MAX_WRITES, write_count++; append_record())
+  :: OPTIONAL_STEP(self.role == SERVING && !self.has_stale_read &&
+                   !is_prefix(acknowledged, self.head), self.has_stale_read = true)
+
+  :: OPTIONAL_STEP(self.role == SERVING && checkpoint_count < MAX_CHECKPOINTS,
+                   checkpoint_count++; write_checkpoint())
+  :: OPTIONAL_STEP(self.role == SERVING && self.mirror_phase == UNMIRRORED &&
+                   partner.role == STANDBY && resync_count < MAX_RESYNCS,
+                   resync_count++; write_resyncing())
+  // Planned takeover and giveback.
+  :: OPTIONAL_STEP(self.mirror_phase == MIRRORED && self.committed == self.head &&
+                   self.epoch <= MAX_HANDOVER_EPOCH, end_epoch())
+  :: OPTIONAL_STEP(self.role == DOWN, self.role = STANDBY)
+
+  :: FAULT(self.role != DOWN, crash_controller())
+  :: FAULT(self.role != DOWN, lose_power(1))
+  :: FAULT(self.head != self.tail, lose_power(get_lsn(self.head)))
+  :: FAULT(self.connection != CLOSED || self.partner_head != 0, cut_link())
+  od
+}
+
+// The requests of controller c to shelf s, and its mailbox reads that shelf s does not answer.
+proctype run_shelf_requests(bit c; byte s) {
+end:
+  do
+  :: STEP(has_epoch(self) && shelf.epoch < self.epoch, reserve_shelf())
+  :: STEP(has_epoch(self) && shelf.epoch >= self.epoch && !holds_reservation, handle_conflict())
+  :: STEP(is_admitted && self.record.epoch == self.epoch && !session.has_latest_record,
+          write_mailbox())
+  :: STEP(is_admitted && self.role == READING_LOG && self.is_record_durable &&
+          !session.has_returned_log, read_log_disk())
+  :: STEP(is_admitted && self.is_logging && next_log_slot < get_lsn(self.head), write_log_record())
+  :: STEP(is_admitted && self.has_stale_read && !session.has_confirmed_read,
+          session.has_confirmed_read = true)
+
+  :: STEP(self.role == STANDBY && partner.connection == OFFERED && can_read_mailbox,
+          accept_or_refuse_mirror())
+  :: STEP(!has_epoch(partner) && can_start_takeover(false), start_takeover(false))
+  :: OPTIONAL_STEP(!has_epoch(partner) && can_start_from_disk_log, start_takeover(true))
+
+  // False alarms: the partner is running or frozen, and continues with its own epoch.
+  :: FAULT(has_epoch(partner) && can_start_takeover(false), start_takeover(false))
+  :: FAULT(has_epoch(partner) && can_start_from_disk_log, start_takeover(true))
+  :: FAULT(c == 0 && shelf_loss_count < MAX_SHELF_LOSSES, erase_shelf())
+  od
+}
+
+// Controller 0 serves epoch 1 in sync.
+inline create_pool() {
+  for (k : 0 .. 1) {
+    controllers[k].journal_id = k;
+    controllers[k].epoch = 1;
+    controllers[k].is_indexed = true;
+    controllers[k].tail = 1;
+    controllers[k].head = 1;
+    controllers[k].committed = 1
+  }
+  last_journal_id = 1;
+  acknowledged = 1;
+  latest_epoch = 1;
+  written_epochs[0] = 1 << 1;
+  controllers[1].role = STANDBY;
+  controllers[1].mirror_phase = UNMIRRORED;
+  controllers[0].role = SERVING;
+  controllers[0].mirror_phase = MIRRORED;
+  controllers[0].connection = ACCEPTED;
+  controllers[0].is_mirror_required = true;
+  controllers[0].mirrored_lsn = 1;
+  controllers[0].is_record_durable = true;
+  controllers[0].record.epoch = 1;
+  controllers[0].record.version = 1;
+  controllers[0].record.mirror_state = IN_SYNC;
+  controllers[0].record.partner_journal_id = 1;
+  controllers[0].record.committed = 1;
+  controllers[0].record.checkpoint = 1;
+  for (k : 0 .. 2) {
+    shelves[k].epoch = 1;
+    copy_record(shelves[k].record, controllers[0].record);
+    shelves[k].sessions[0].vote = VOTING;
+    shelves[k].sessions[0].has_latest_record = true
+  }
+}
+
+init {
+  d_step { create_pool(); skip }
+  atomic {
+    run run_controller(0);
+    run run_controller(1);
+    run run_shelf_requests(0, 0); run run_shelf_requests(0, 1); run run_shelf_requests(0, 2);
+    run run_shelf_requests(1, 0); run run_shelf_requests(1, 1); run run_shelf_requests(1, 2)
+  }
+#ifdef CHECK_SERVICE
+  // From any state, the mandatory steps alone must end with the pool in service.
+  is_environment_stopped = true;
+  timeout;
+  d_step { check_service() }
+#endif
+}

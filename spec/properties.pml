@@ -1,0 +1,55 @@
+// The checked properties, and the history variables that only they read.
+
+Position acknowledged;  // Every record that any owner has committed, and so may have shown a host.
+byte latest_epoch;  // The highest epoch that has started to serve.
+Position latest_adopted_chain;  // The chain with which it started.
+byte written_epochs[2];  // By controller: bit e is set if it wrote to a shelf under epoch e.
+bool has_lost_journal;
+
+// The name of a violated property appears in the verifier's message.
+hidden byte one_writer, no_lost_write, no_stale_read, no_false_gap, service_returns;
+#define CHECK(property, condition) property = (condition); assert(property)
+
+// No write lands on a shelf after a write of a later epoch, and no epoch has two writers.
+inline check_shelf_write() {
+  written_epochs[c] = written_epochs[c] | 1 << self.epoch;
+  CHECK(one_writer,
+        shelf.record.epoch <= self.epoch && (written_epochs[0] & written_epochs[1]) == 0)
+}
+
+// A new owner has every acknowledged record.
+inline check_adopted_chain() {
+  if
+  :: self.epoch > latest_epoch ->
+     CHECK(no_lost_write, is_prefix(acknowledged, self.head));
+     latest_epoch = self.epoch;
+     latest_adopted_chain = self.head
+  :: else
+  fi
+}
+
+// A former owner commits only records that the latest owner has adopted.
+inline check_commit() {
+  CHECK(no_lost_write,
+        self.epoch == latest_epoch || is_prefix(self.committed, latest_adopted_chain));
+  acknowledged = acknowledged | self.committed
+}
+
+// A read that arrived when its controller lacked an acknowledged record is never answered.
+inline check_read_reply() {
+  CHECK(no_stale_read, !self.has_stale_read)
+}
+
+// While both journals are intact, recovery on either controller finds every acknowledged record. It
+// can still report a gap for an unacknowledged record that step 5 has named as committed.
+inline check_gap() {
+  CHECK(no_false_gap, has_lost_journal || !is_prefix(self.record.committed, acknowledged) ||
+                      self.epoch < latest_epoch)
+}
+
+#define is_available(controller) \
+  (controller.role == SERVING && controller.committed == controller.head)
+
+inline check_service() {
+  CHECK(service_returns, is_available(controllers[0]) || is_available(controllers[1]))
+}

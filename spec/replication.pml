@@ -1,0 +1,125 @@
+// Commits, checkpoints and mirror states: src/ha/replicator.cc, src/ha/mirror_receiver.cc and
+// src/ha/disk_log_writer.cc.
+
+#define get_log_start(record) get_max(record.disk_log_start, record.checkpoint)
+#define next_log_slot \
+  get_max(session.logged_lsn, get_lsn(self.record.disk_log_start | self.tail))
+
+inline write_log_record() {
+  check_shelf_write();
+  erase_records(shelf.log, get_lsn(self.tail));
+  session.logged_lsn = next_log_slot + 1;
+  shelf.log.slots[session.logged_lsn - 1] = self.journal.slots[session.logged_lsn - 1]
+}
+
+#define next_commit_lsn (get_lsn(self.committed) + 1)
+#ifdef SKIP_MIRROR_WAIT
+#define is_mirror_satisfied true
+#else
+#define is_mirror_satisfied (!self.is_mirror_required || self.mirrored_lsn >= next_commit_lsn)
+#endif
+#define is_log_satisfied (!self.is_logging || has_majority(logged_lsn >= next_commit_lsn))
+
+inline commit_record() {
+  self.committed = self.journal.slots[next_commit_lsn - 1];
+  check_commit()
+}
+
+#ifdef SKIP_READ_OWNERSHIP_CHECK
+#define is_ownership_confirmed true
+#else
+#define is_ownership_confirmed (self.connection == ACCEPTED || has_majority(has_confirmed_read))
+#endif
+
+inline write_checkpoint() {
+  self.record.checkpoint = self.committed;
+  update_record();
+  if
+  :: self.committed == self.head -> advance_repairs(AWAITING_CHECKPOINT, AWAITING_MAJORITY)
+  :: else
+  fi
+}
+
+inline free_journal() {
+  self.tail = self.record.checkpoint;
+  erase_records(self.journal, get_lsn(self.tail))
+}
+
+inline write_stale() {
+  self.connection = CLOSED;
+  self.mirror_phase = WRITING_STALE;
+  if
+  :: !self.is_logging -> self.is_logging = true; self.record.disk_log_start = self.committed
+  :: else
+  fi;
+#ifndef SKIP_STALE_MAILBOX_WRITE
+  self.record.mirror_state = STALE;
+  update_record()
+#endif
+}
+
+inline drop_mirror() {
+  self.mirror_phase = UNMIRRORED;
+  self.is_mirror_required = false;
+  self.mirrored_lsn = 0
+}
+
+inline write_resyncing() {
+  self.mirror_phase = WRITING_RESYNCING;
+  self.record.mirror_state = RESYNCING;
+  last_journal_id++;
+  self.record.partner_journal_id = last_journal_id;
+  update_record()
+}
+
+inline connect_mirror(phase, start) {
+  self.mirror_phase = phase;
+  self.connection = OFFERED;
+  self.mirrored_lsn = get_lsn(start)
+}
+
+// Runs on the controller that receives the mirror connection.
+inline accept_or_refuse_mirror() {
+  if
+  :: newest_reply.epoch != partner.epoch ||
+     newest_reply.partner_journal_id != partner.record.partner_journal_id ->
+     partner.connection = CLOSED
+  :: else ->
+     if
+     :: partner.mirror_phase == CATCHING_UP && newest_reply.mirror_state == RESYNCING ->
+        partner.connection = ACCEPTED;
+        self.journal_id = partner.record.partner_journal_id;
+        self.is_indexed = true;
+        self.tail = partner.tail;
+        self.head = partner.tail;
+        self.committed = partner.tail
+     :: partner.mirror_phase == MIRRORED && newest_reply.mirror_state == IN_SYNC &&
+        self.is_indexed && self.journal_id == partner.record.partner_journal_id &&
+        self.head == partner.record.disk_log_start ->
+        partner.connection = ACCEPTED
+     :: else -> partner.connection = CLOSED
+     fi
+  fi
+}
+
+inline mirror_record() {
+  partner.tail = get_max(partner.tail, self.tail);
+  erase_records(partner.journal, get_lsn(partner.tail));
+  partner.head = self.journal.slots[self.mirrored_lsn];
+  partner.journal.slots[self.mirrored_lsn] = partner.head;
+  chain = (is_prefix(self.committed, partner.head) -> self.committed : partner.tail);
+  partner.committed = get_max(partner.committed, chain);
+  self.mirrored_lsn++
+}
+
+inline write_in_sync() {
+  self.mirror_phase = WRITING_IN_SYNC;
+  self.record.mirror_state = IN_SYNC;
+  update_record()
+}
+
+inline stop_disk_log() {
+  self.mirror_phase = MIRRORED;
+  self.is_logging = false;
+  for (k : 0 .. 2) { shelves[k].sessions[c].logged_lsn = 0 }
+}
