@@ -32,6 +32,11 @@ configure_tree() {
   cmake -S . -B "$@" -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 }
 
+configure_sanitizer_tree() {
+  configure_tree build/asan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_TEST_HOOKS=ON \
+    -DPAIRSTORE_SANITIZERS=address,undefined,fuzzer-no-link
+}
+
 # Builds the directory $1. Further arguments are targets. Shows progress only on a terminal.
 build_tree() {
   local options=(-j "$JOB_COUNT")

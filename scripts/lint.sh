@@ -15,8 +15,8 @@ list_files '(.*\.sh|run)' | xargs shellcheck || exit_status=1
 /usr/bin/python3 -m flake8 bench tests || exit_status=1
 /usr/bin/python3 -m mypy bench tests/harness || exit_status=1
 
-configure_tree build -DPAIRSTORE_BUILD_TESTS=ON
-build_tree build pairstore_protocol # Generates the protobuf headers.
-run-clang-tidy-19 -p build -j "$JOB_COUNT" -quiet "${@:-(?<!\.pb)\.cc$}" 2>&1 |
+configure_sanitizer_tree # The only tree that contains every source file.
+build_tree build/asan pairstore_protocol # Generates the protobuf headers.
+run-clang-tidy-19 -p build/asan -j "$JOB_COUNT" -quiet "${@:-(?<!\.pb)\.cc$}" 2>&1 |
   sed -E '/^(\[ *[0-9]+\/[0-9]+\].*|[0-9]+ warnings? generated\.|)$/d' || exit_status=1
 exit "$exit_status"

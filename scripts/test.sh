@@ -31,17 +31,16 @@ run_stage() {
       run_pytest
       ;;
     sanitizers)
-      configure_tree build/asan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_TEST_HOOKS=ON \
-        -DPAIRSTORE_SANITIZERS=address,undefined,fuzzer-no-link
+      configure_sanitizer_tree
       build_tree build/asan
       run_unit_tests build/asan
       tests/fuzz/run.sh build/asan
       ;;
     threads)
       configure_tree build/tsan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_SANITIZERS=thread
-      build_tree build/tsan pairstore
-      PAIRSTORE_BUILD_DIR=build/tsan run_pytest tests/end_to_end \
-        -k 'test_crash_takeover or test_watchdog_restarts or test_link_failure'
+      build_tree build/tsan pairstore append_records
+      PAIRSTORE_BUILD_DIR=build/tsan TSAN_OPTIONS="suppressions='$PWD/tests/tsan.supp'" run_pytest \
+        -k 'test_crash_takeover or test_watchdog_restarts or test_link_failure or test_library'
       ;;
     model) spec/check.sh ;;
     lint) scripts/lint.sh ;;

@@ -19,7 +19,8 @@ struct Setting {
 };
 
 template <typename T, typename Parser>
-Setting bind_value(std::string_view key, T& member, Parser parse_value, std::string toml_value) {
+Setting bind_value(std::string_view key, T& member, const Parser& parse_value,
+                   std::string toml_value) {
   const auto assign = [&member, parse_value](std::string_view text) -> Status {
     const auto value = parse_value(text);
     if (!value) return forward_error(value);

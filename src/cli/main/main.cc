@@ -3,6 +3,7 @@
 #include "cli/attach_command.h"
 #include "cli/bench_command.h"
 #include "cli/commands.h"
+#include "daemon/process_environment.h"
 
 int main(int argc, char** argv) {
   constexpr std::array kCommands{
@@ -11,5 +12,6 @@ int main(int argc, char** argv) {
       pairstore::add_disk_commands,  pairstore::add_bench_command,
       pairstore::add_dev_commands,   pairstore::add_daemon_commands,
   };
+  pairstore::raise_descriptor_limit();
   return pairstore::run_command_line(kCommands, argc, argv);
 }
