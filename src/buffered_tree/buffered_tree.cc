@@ -112,7 +112,8 @@ Task<Status> BufferedTree::visit_pages(PageVisitor visitor) const {
 }
 
 void BufferedTree::put(TreeEntry entry) {
-  PendingValue& pending = pending_updates_[entry.key];
+  // The hint makes ascending keys, the common case, cheap.
+  PendingValue& pending = pending_updates_.try_emplace(pending_updates_.end(), entry.key)->second;
   entry = combine_entries(entry, {entry.key, pending.checksum, pending.value}, options_.merge_rule,
                           on_replaced_);
   pending = {entry.checksum, entry.value};

@@ -1,0 +1,148 @@
+// Measures how fast back-to-back checkpoints write random blocks to one pool in steady state.
+#include <CLI/CLI.hpp>
+
+#include "config/units.h"
+#include "file_disk_array.h"
+#include "in_place_store/in_place_store.h"
+#include "io/condition.h"
+#include "log_store/log_store.h"
+
+namespace pairstore {
+namespace {
+
+struct Options {
+  std::string directory;
+  std::string capacity = "2G";
+  uint64_t fill_percent = 50;
+  uint64_t overwrite_count = 4;
+  bool is_skewed = false;
+  bool is_in_place = false;
+};
+
+Task<> fill_file_range(DiskFile& file, uint64_t begin, uint64_t end, ByteSpan data) {
+  for (uint64_t offset = begin; offset < end; offset += data.size()) {
+    Completion<Status> completion;
+    file.write(offset, data, Durability::kVolatile, completion.make_callback());
+    const Status status = co_await completion;
+    get_value_or_exit(status);
+  }
+  Completion<Status> completion;
+  file.sync(completion.make_callback());
+  const Status status = co_await completion;
+  get_value_or_exit(status);
+}
+
+// Writes all disks completely, with four sequential streams each. Returns bytes per second.
+double measure_disk_limit(UringRuntime& runtime, const FileDiskArray& disks) {
+  std::vector<uint64_t> words(256 * kKiB / sizeof(uint64_t));
+  std::ranges::generate(words, std::bind_front(&FastRandom::generate_word, FastRandom(1)));
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  uint64_t total_bytes = 0;
+  std::vector<Task<>> tasks;
+  for (const auto& [address, file] : disks.get_files()) {
+    const uint64_t quarter = file->get_size() / 4;
+    for (uint64_t begin = 0; begin < file->get_size(); begin += quarter) {
+      tasks.push_back(
+          fill_file_range(*file, begin, begin + quarter, std::as_bytes(std::span(words))));
+    }
+    total_bytes += file->get_size();
+  }
+  for (Task<>& task : tasks) runtime.run_task(std::move(task));
+  return static_cast<double>(total_bytes) /
+         to_seconds(std::chrono::steady_clock::now() - start_time);
+}
+
+Task<> verify_blocks(StoreDriver& driver, uint64_t first_block, uint64_t stride) {
+  for (uint64_t block = first_block; block < driver.get_block_count(); block += stride) {
+    const uint64_t stamp = co_await driver.read_stamp(block);
+    PAIRSTORE_CHECK(stamp == driver.get_recorded_stamp(block));
+  }
+}
+
+void measure_drain(StoreDriver& driver, const FileDiskArray& disks, const Options& options) {
+  const uint64_t batches_per_overwrite =
+      divide_rounding_up(driver.get_block_count(), StoreDriver::kBatchBlocks);
+  for (uint64_t index = 0; index < options.overwrite_count * batches_per_overwrite; ++index) {
+    driver.write_random_batch(options.is_skewed);
+  }
+  driver.take_iteration_times();
+  const uint64_t initial_bytes = disks.get_written_bytes();
+  const uint64_t initial_reads = disks.get_read_count();
+  const Duration initial_cpu_time = get_thread_cpu_time();
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  double block_count = 0;
+  for (uint64_t index = 0; index < 2 * batches_per_overwrite; ++index) {
+    block_count += driver.write_random_batch(options.is_skewed);
+  }
+  const double seconds = to_seconds(std::chrono::steady_clock::now() - start_time);
+  const double written_bytes = disks.get_written_bytes() - initial_bytes;
+  const LatencyHistogram iteration_times = driver.take_iteration_times();
+  fmt::print(
+      "blocks_per_second={:.0f} disk_mib_per_second={:.0f} write_amplification={:.2f} "
+      "reads_per_block={:.2f} cpu_us_per_block={:.2f} iteration_p50_us={:.0f} "
+      "iteration_p99_us={:.0f} extra_commits={} ",
+      block_count / seconds, written_bytes / kMiB / seconds,
+      written_bytes / kBlockSize / block_count,
+      (disks.get_read_count() - initial_reads) / block_count,
+      1e6 * to_seconds(get_thread_cpu_time() - initial_cpu_time) / block_count,
+      1e6 * to_seconds(iteration_times.get_percentile(50)),
+      1e6 * to_seconds(iteration_times.get_percentile(99)), driver.get_extra_commit_count());
+}
+
+void run_benchmark(const Options& options) {
+  const uint64_t capacity_bytes = get_value_or_exit(parse_size(options.capacity));
+  ClusterConfig cluster = StoreDriver::make_cluster_config(capacity_bytes);
+  // Each store gets the disk size that it needs for the capacity.
+  cluster.pairs[0].pools[0].data_disk_size_bytes = align_up(
+      options.is_in_place
+          ? (capacity_bytes * 9 / 16) + (64 * kMiB)
+          : ((capacity_bytes * 11 / 8) + std::min(capacity_bytes / 2, 128 * kMiB) + (4 * kMiB)) / 4,
+      kMiB);
+  const auto runtime = get_value_or_exit(UringRuntime::create());
+  FileDiskArray disks(*runtime, cluster.pairs[0].pools[0], options.directory);
+  measure_disk_limit(*runtime, disks);  // Allocates the files.
+  fmt::print("disk_limit_mib_per_second={:.0f} ", measure_disk_limit(*runtime, disks) / kMiB);
+
+  StoreDriver::StoreFactory create_store = [](StoreEnvironment environment) {
+    return std::make_unique<LogStore>(std::move(environment));
+  };
+  if (options.is_in_place) create_store = create_in_place_store;
+  StoreDriver driver(*runtime, disks, cluster, create_store,
+                     capacity_bytes / kBlockSize * options.fill_percent / 100);
+  driver.enable_stamp_recording();
+  driver.write_sequentially();
+  measure_drain(driver, disks, options);
+
+  // FileDiskArray cannot cancel the hedged reads that are still outstanding.
+  runtime->run_task(sleep_for(*runtime, std::chrono::milliseconds(500)));
+  const uint64_t initial_reads = disks.get_read_count();
+  const Duration open_time = driver.reopen_store();
+  fmt::print("open_ms={:.2f} open_reads={} ", to_milliseconds(open_time),
+             disks.get_read_count() - initial_reads);
+
+  std::vector<Task<>> readers(64);
+  for (size_t index = 0; index < readers.size(); ++index) {
+    readers[index] = verify_blocks(driver, index, readers.size());
+  }
+  for (Task<>& reader : readers) runtime->run_task(std::move(reader));
+  fmt::print("verified_blocks={}\n", driver.get_block_count());
+}
+
+}  // namespace
+}  // namespace pairstore
+
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  pairstore::Options options;
+  CLI::App app("Measures checkpoints of random 4 KiB writes to one pool in steady state");
+  app.add_option("directory", options.directory, "For the temporary disk files")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  app.add_option("--capacity", options.capacity, "Usable capacity of the pool");
+  app.add_option("--fill", options.fill_percent, "Percent of the capacity")
+      ->check(CLI::Range(1, 95));
+  app.add_option("--overwrites", options.overwrite_count, "Before the measurement");
+  app.add_flag("--skewed", options.is_skewed, "1% of the blocks get 32% of the writes");
+  app.add_flag("--in-place", options.is_in_place, "Use the in-place store");
+  CLI11_PARSE(app, argc, argv);
+  pairstore::run_benchmark(options);
+}
