@@ -30,6 +30,7 @@ enum class ErrorCode : uint8_t {
   kDataLoss = 18,  // The pool lacks acknowledged writes.
   kCancelled = 19,
   kLimitExceeded = 20,
+  kReadOnly = 21,
 };
 
 struct Error {

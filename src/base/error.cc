@@ -49,6 +49,8 @@ std::string_view describe_error_code(ErrorCode code) {
       return "cancelled";
     case ErrorCode::kLimitExceeded:
       return "limit exceeded";
+    case ErrorCode::kReadOnly:
+      return "volume is read-only";
   }
   return "unknown error code";
 }

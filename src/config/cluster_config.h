@@ -53,7 +53,8 @@ struct PairConfig {
 };
 
 struct ClusterConfig {
-  std::string secret;  // Contents of the secret file.
+  std::string secret;    // Contents of the secret file.
+  std::string key_file;  // Path of the file whose contents wrap the pools' encryption keys.
   Settings settings;
   std::vector<PairConfig> pairs;
 };

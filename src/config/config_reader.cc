@@ -31,27 +31,28 @@ Result<std::string> read_text_file(const fs::path& path) {
   return make_error(ErrorCode::kIoError, "{}", std::generic_category().message(errno));
 }
 
-Result<std::string> read_secret(const fs::path& path) {
+Result<std::string> read_secret(std::string_view key, const fs::path& path) {
   Result<std::string> secret = read_text_file(path);
   if (!secret) {
     return make_error(secret.error().code,
-                      "cannot read secret_file {}: {}; copy it from another node of the cluster",
-                      path.string(), secret.error().message);
+                      "cannot read {} {}: {}; copy it from another node of the cluster, or for a "
+                      "new cluster generate it with `openssl rand -hex 32`",
+                      key, path.string(), secret.error().message);
   }
   std::error_code error;  // An error yields perms::unknown, which is refused.
   const fs::perms permissions = fs::status(path, error).permissions();
   if ((permissions & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
     return make_error(ErrorCode::kPermissionDenied,
-                      "secret_file {0} has mode {1:o}, so other users can access it; run "
+                      "{2} {0} has mode {1:o}, so other users can access it; run "
                       "`chmod 600 {0}`",
-                      path.string(), std::to_underlying(permissions));
+                      path.string(), std::to_underlying(permissions), key);
   }
   absl::StripAsciiWhitespace(&*secret);
   if (secret->size() < kMinSecretLength) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "secret_file {} holds fewer than {} characters; generate a secret with "
+                      "{} {} holds fewer than {} characters; generate a secret with "
                       "`openssl rand -hex 32`",
-                      path.string(), kMinSecretLength);
+                      key, path.string(), kMinSecretLength);
   }
   return secret;
 }
@@ -154,7 +155,9 @@ Result<ClusterConfig> read_cluster(const fs::path& path) {
   }
   std::string secret_file(kDefaultSecretFileName);
   table.read_string("secret_file", secret_file);
-  ClusterConfig config{.settings = read_settings(table)};
+  std::string key_file(kDefaultKeyFileName);
+  table.read_string("key_file", key_file);
+  ClusterConfig config{.key_file = base_directory / key_file, .settings = read_settings(table)};
   for (TableReader& pair_table : table.read_tables("pairs")) {
     config.pairs.push_back(read_pair(pair_table, base_directory));
   }
@@ -162,13 +165,17 @@ Result<ClusterConfig> read_cluster(const fs::path& path) {
   if (status) status = validate_cluster_config(config);
   if (!status) return forward_error(status);
 
-  Result<std::string> secret = read_secret(base_directory / secret_file);
+  Result<std::string> secret = read_secret("secret_file", base_directory / secret_file);
   if (!secret) return forward_error(secret);
   config.secret = std::move(*secret);
   return config;
 }
 
 }  // namespace
+
+Result<std::string> load_master_key(const ClusterConfig& config) {
+  return config.settings.encryption.enabled ? read_secret("key_file", config.key_file) : "";
+}
 
 Result<ClusterConfig> load_cluster_config(const std::string& path) {
   Result<ClusterConfig> config = read_cluster(path);

@@ -17,6 +17,11 @@ void write_string(std::ostream& output, std::string_view key, std::string_view t
   output << key << " = " << toml::toml_formatter(value, toml::format_flags::none) << '\n';
 }
 
+void write_path(std::ostream& output, std::string_view key, const std::string& path,
+                const std::string& base_directory) {
+  write_string(output, key, std::string(absl::StripPrefix(path, base_directory + "/")));
+}
+
 void write_settings(std::ostream& output, const Settings& settings) {
   std::string current_section;
   for (const FormattedSetting& setting : format_settings(settings)) {
@@ -31,8 +36,7 @@ void write_settings(std::ostream& output, const Settings& settings) {
 template <typename NodeConfig>
 void write_node(std::ostream& output, const NodeConfig& node, const std::string& base_directory) {
   write_string(output, "name", node.name);
-  write_string(output, "directory",
-               std::string(absl::StripPrefix(node.directory, base_directory + "/")));
+  write_path(output, "directory", node.directory, base_directory);
   write_string(output, "address", node.address.to_string());
 }
 
@@ -65,6 +69,7 @@ std::string format_cluster_config(const ClusterConfig& config, const std::string
   std::ostringstream output;
   output << "version = " << kClusterFileVersion << '\n';
   write_string(output, "secret_file", kDefaultSecretFileName);
+  write_path(output, "key_file", config.key_file, base_directory);
   write_settings(output, config.settings);
   for (const PairConfig& pair : config.pairs) write_pair(output, pair, base_directory);
   return output.str();

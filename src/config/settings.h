@@ -55,6 +55,11 @@ struct Settings {
     Duration interval = std::chrono::hours(1);
   } scrub;
 
+  struct Encryption {
+    // Applies to pools that are created while it is set. An encrypted pool always needs it.
+    bool enabled = true;
+  } encryption;
+
   struct Session {
     // Silence after which a client's entry is removed from the duplicate table.
     Duration expiry = std::chrono::hours(1);

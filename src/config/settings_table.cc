@@ -87,6 +87,7 @@ std::vector<Setting> bind_settings(Settings& settings) {
       bind_boolean("giveback.automatic", settings.giveback.automatic),
       bind_duration("giveback.stable_period", settings.giveback.stable_period, Duration::zero()),
       bind_duration("checkpoint.interval", settings.checkpoint.interval),
+      bind_boolean("encryption.enabled", settings.encryption.enabled),
       bind_duration("session.expiry", settings.session.expiry),
       bind_count("session.max_count", settings.session.max_count),
   };

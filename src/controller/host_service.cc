@@ -16,6 +16,8 @@ uint64_t get_held_bytes(const HostRequest& request) {
       return kRequestOverheadBytes + request.length;
     case HostOpcode::kZero:
       return kRequestOverheadBytes;
+    case HostOpcode::kMapAllocation:
+      return kMaxTransferSize;
     default:
       return kMaxCommandSize;
   }

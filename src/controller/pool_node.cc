@@ -18,6 +18,7 @@ class Services {
                       .pool = options.pool,
                       .controller_index = options.controller_index,
                       .incarnation = options.incarnation,
+                      .master_key = options.master_key,
                       .journal = journal,
                       .hosts = hosts_}),
         admin_(coordinator_) {}

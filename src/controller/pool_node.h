@@ -26,6 +26,8 @@ struct PoolNodeOptions {
   size_t controller_index = 0;
   // Random, nonzero and new for each start of the controller. Its watchdog reports the same value.
   uint64_t incarnation = 0;
+  // The contents of the key file. If it is empty, a new pool is not encrypted.
+  std::string master_key;
 };
 
 // Maps the pool's journal region and starts listening. link_network carries the pair link, and

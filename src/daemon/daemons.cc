@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "config/config_file.h"
 #include "controller/pool_node.h"
 #include "daemon/cuttable_network.h"
 #include "daemon/daemon_process.h"
@@ -68,6 +69,8 @@ Status lock_controller_files(DaemonProcess& process, const std::string& director
 Status run_controller(const ClusterConfig& cluster, const DaemonOptions& options) {
   const auto node = locate_node(cluster, &PairConfig::controllers, options.node_name);
   if (!node) return forward_error(node);
+  const Result<std::string> master_key = load_master_key(cluster);
+  if (!master_key) return forward_error(master_key);
   DaemonProcess process(options);
   if (Status locked = lock_controller_files(process, node->directory); !locked) return locked;
 
@@ -78,8 +81,8 @@ Status run_controller(const ClusterConfig& cluster, const DaemonOptions& options
   uint64_t incarnation = 0;
   Status started = process.start_services(loops.size(), [&](Runtime& runtime, size_t index) {
     while (incarnation == 0) incarnation = runtime.generate_random();
-    return loops[index].start(runtime,
-                              {{&cluster, node->pair_index, index}, node->node_index, incarnation});
+    return loops[index].start(
+        runtime, {{&cluster, node->pair_index, index}, node->node_index, incarnation, *master_key});
   });
   if (!started) return started;
 

@@ -156,9 +156,10 @@ Status LocalCluster::create_cluster(const LocalClusterOptions& options, Runtime&
   for (const LocalNode& node : nodes) {
     if (!fs::exists(fs::symlink_status(node.directory))) new_paths.push_back(node.directory);
   }
-  const fs::path secret_file = directory_ / kDefaultSecretFileName;
   Status status;
-  if (!fs::exists(secret_file)) status = write_private_file(secret_file, generate_secret(runtime));
+  for (const fs::path& file : {directory_ / kDefaultSecretFileName, fs::path(config->key_file)}) {
+    if (status && !fs::exists(file)) status = write_private_file(file, generate_secret(runtime));
+  }
   if (status)
     status = write_private_file(cluster_file_, format_cluster_config(*config, directory_));
   if (status) status = processes_.start_nodes(nodes);

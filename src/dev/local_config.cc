@@ -1,5 +1,6 @@
 #include "dev/local_config.h"
 
+#include "config/config_file.h"
 #include "config/settings_table.h"
 #include "config/topology.h"
 #include "config/units.h"
@@ -73,7 +74,7 @@ Status check_geometry(const ClusterConfig& config, const LocalClusterOptions& op
 
 Result<ClusterConfig> create_local_config(const std::filesystem::path& directory,
                                           LocalClusterOptions options) {
-  ClusterConfig config;
+  ClusterConfig config{.key_file = std::filesystem::path(directory) / kDefaultKeyFileName};
   for (size_t index = 0; index < options.pair_count.value_or(1); ++index) {
     config.pairs.push_back(create_pair(directory, index, options));
   }

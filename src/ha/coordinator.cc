@@ -23,6 +23,7 @@ Coordinator::Coordinator(const Options& options)
             .pool = options.pool,
             .controller_index = options.controller_index,
             .incarnation = options.incarnation,
+            .master_key = options.master_key,
             .logger = logger_,
             .replica = replica_,
             .shelves = shelves_,

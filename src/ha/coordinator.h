@@ -16,6 +16,7 @@ class Coordinator {
     PoolLocator pool;
     size_t controller_index;
     uint64_t incarnation;
+    std::string master_key;
     JournalRegion& journal;
     HostFrontEnd& hosts;
   };

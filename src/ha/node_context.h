@@ -12,6 +12,7 @@ struct NodeContext {
   PoolLocator pool;
   size_t controller_index;
   uint64_t incarnation;
+  std::string master_key;
   Logger logger;
   Replica& replica;
   ShelfClients& shelves;

@@ -13,6 +13,14 @@ proto::Reservation make_reservation(const NodeContext& node) {
 
 }  // namespace
 
+Result<std::optional<PoolKey>> get_pool_key(const NodeContext& node,
+                                            const proto::MailboxRecord& record) {
+  if (record.wrapped_pool_key().empty()) return std::nullopt;
+  const Result<PoolKey> key = unwrap_pool_key(record.wrapped_pool_key(), node.master_key);
+  if (!key) return forward_error(key);
+  return *key;
+}
+
 Ownership::Ownership(const NodeContext& node, Callback<> on_end)
     : node_(node),
       on_end_(std::move(on_end)),
@@ -43,6 +51,7 @@ void Ownership::start_serving(ReplySink& reply_sink) {
       .clock = node_.runtime,
       .pool = node_.pool,
       .epoch = get_epoch(),
+      .key = get_pool_key(node_, mailbox_.get_record()).value(),
       .state = node_.replica.state,
       .store = *store_,
       .replication = *replicator_,

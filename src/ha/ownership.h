@@ -5,6 +5,10 @@
 
 namespace pairstore {
 
+// Returns nullopt if the pool is not encrypted.
+Result<std::optional<PoolKey>> get_pool_key(const NodeContext& node,
+                                            const proto::MailboxRecord& record);
+
 // Everything that a controller holds under one epoch of a pool. Destroying it stops all of the
 // epoch's activity, and leaves the replica consistent.
 class Ownership {

@@ -102,6 +102,10 @@ JournalPosition write_ownership_record(const NodeContext& node, Mailbox& mailbox
   }
 
   mailbox.update_record([&](proto::MailboxRecord& record) {
+    // A pool gets its key before its first record.
+    if (head.lsn == 0 && adopted.wrapped_pool_key().empty() && !node.master_key.empty()) {
+      record.set_wrapped_pool_key(generate_wrapped_pool_key(node.runtime, node.master_key));
+    }
     record.set_current_owner(node.get_name());
     record.set_mirror_state(keeps_mirror ? proto::MIRROR_STATE_IN_SYNC : proto::MIRROR_STATE_STALE);
     record.set_owner_journal_id(node.replica.journal.get_journal_id());
@@ -156,6 +160,7 @@ std::string describe_data_loss(const NodeContext& node, const proto::MailboxReco
 Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecord& record,
                               const TakeoverRequest& request) {
   const std::string& owner = record.current_owner();
+  if (const auto key = get_pool_key(node, record); !key) return forward_error(key);
   if (request.accept_data_loss) return {};
   if (is_in_sync(record)) {
     if (has_current_journal_id(node, record)) return {};

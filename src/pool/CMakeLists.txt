@@ -1,1 +1,1 @@
-pairstore_add_library(pool pairstore_journal pairstore_store)
+pairstore_add_library(pool pairstore_encryption pairstore_journal pairstore_store)

@@ -68,6 +68,24 @@ void IndexGeneration::resolve_block(VolumeId volume_id, uint64_t block_index,
   if (is_zeroed(key)) std::ranges::replace(refs, kAbsentSector, kZeroSector);
 }
 
+void IndexGeneration::resolve_allocation(VolumeId volume_id, uint64_t first_block,
+                                         std::span<Allocation> blocks) const {
+  const uint64_t end_block = first_block + blocks.size();
+  for (const uint64_t block : find_blocks(volume_id, first_block, end_block)) {
+    std::ranges::replace(blocks.subspan(block - first_block, 1), Allocation::kUnknown,
+                         Allocation::kData);
+  }
+  const auto ranges = std::ranges::subrange(zeroed_ranges_.lower_bound({volume_id, 0}),
+                                            zeroed_ranges_.lower_bound({volume_id, end_block}));
+  for (const auto& [key, range_end] : std::views::reverse(ranges)) {
+    if (range_end <= first_block) break;
+    const uint64_t begin = std::max(key.second, first_block);
+    std::ranges::replace(
+        blocks.subspan(begin - first_block, std::min(range_end, end_block) - begin),
+        Allocation::kUnknown, Allocation::kHole);
+  }
+}
+
 VolumeId IndexGeneration::get_source_volume(VolumeId volume_id) const {
   for (const VolumeOperation& operation : std::views::reverse(volume_operations_)) {
     if (operation.target_id == volume_id) volume_id = operation.source_id;
@@ -94,17 +112,26 @@ CheckpointBatch IndexGeneration::make_batch(const JournalRing& ring) const {
   return batch;
 }
 
+std::vector<uint64_t> IndexGeneration::find_blocks(VolumeId volume_id, uint64_t first_block,
+                                                   uint64_t end_block) const {
+  std::vector<uint64_t> found;
+  if (end_block - first_block < blocks_.size()) {
+    for (uint64_t block = first_block; block < end_block; ++block) {
+      if (blocks_.contains({volume_id, block})) found.push_back(block);
+    }
+    return found;
+  }
+  for (const auto& [key, refs] : blocks_) {
+    if (key.first == volume_id && key.second >= first_block && key.second < end_block)
+      found.push_back(key.second);
+  }
+  return found;
+}
+
 void IndexGeneration::add_zeroed_blocks(VolumeId volume_id, uint64_t first_block,
                                         uint64_t end_block) {
-  if (end_block - first_block < blocks_.size()) {
-    for (uint64_t block = first_block; block < end_block; ++block)
-      blocks_.erase({volume_id, block});
-  } else {
-    absl::erase_if(blocks_, [&](const auto& entry) {
-      return entry.first >= BlockKey(volume_id, first_block) &&
-             entry.first < BlockKey(volume_id, end_block);
-    });
-  }
+  for (const uint64_t block : find_blocks(volume_id, first_block, end_block))
+    blocks_.erase({volume_id, block});
 
   // Absorb every range that overlaps or touches the new one, from the last to the first.
   auto next = zeroed_ranges_.upper_bound({volume_id, end_block});

@@ -17,6 +17,8 @@ inline constexpr SectorRef kSectorRefStride = kSectorSize / kRecordAlignment;
 
 using BlockRefs = std::array<SectorRef, kSectorsPerBlock>;
 
+enum class Allocation : uint8_t { kUnknown, kData, kHole };
+
 SectorRef make_sector_ref(const JournalRing& ring, uint64_t journal_offset);
 // These two require a ref to a live record.
 uint64_t get_journal_offset(const JournalRing& ring, SectorRef ref);
@@ -40,6 +42,9 @@ class IndexGeneration {
 
   // Fills the absent elements of refs that this generation has a value for.
   void resolve_block(VolumeId volume_id, uint64_t block_index, BlockRefs& refs) const;
+  // Fills the unknown elements of blocks, which start at first_block, in the same way.
+  void resolve_allocation(VolumeId volume_id, uint64_t first_block,
+                          std::span<Allocation> blocks) const;
   // Returns the volume whose earlier contents volume_id starts this generation with, or 0 if it
   // starts empty.
   [[nodiscard]] VolumeId get_source_volume(VolumeId volume_id) const;
@@ -50,6 +55,9 @@ class IndexGeneration {
  private:
   using BlockKey = std::pair<VolumeId, uint64_t>;
 
+  // Returns the indexes of the written blocks in a range, in no particular order.
+  [[nodiscard]] std::vector<uint64_t> find_blocks(VolumeId volume_id, uint64_t first_block,
+                                                  uint64_t end_block) const;
   void add_zeroed_blocks(VolumeId volume_id, uint64_t first_block, uint64_t end_block);
   [[nodiscard]] bool is_zeroed(const BlockKey& key) const;
 

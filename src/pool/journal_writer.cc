@@ -32,9 +32,10 @@ bool JournalWriter::has_space(uint64_t payload_size) const {
              (ring_.get_used_bytes() / generation_size_) + kMaxExtraGenerationCount;
 }
 
-Status JournalWriter::append_record(RecordHeader header, ByteSpan payload) {
+Status JournalWriter::append_record(RecordHeader header,
+                                    absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
   header.epoch = epoch_;
-  Status status = state_.apply_record(ring_.append_record(header, payload));
+  Status status = state_.apply_record(ring_.append_record(header, fill_payload));
   if (ring_.get_head().offset - state_.get_generations().back().begin_offset >= generation_size_) {
     seal_generation();
   }
@@ -47,10 +48,11 @@ Status JournalWriter::append_command(RecordHeader header, const proto::JournalCo
       state_.get_generations().back().index.has_data()) {
     seal_generation();
   }
-  const std::string payload = command.SerializeAsString();
   header.type = RecordType::kCommand;
-  header.length = static_cast<uint32_t>(payload.size());
-  return append_record(header, view_as_bytes(payload));
+  header.length = static_cast<uint32_t>(command.ByteSizeLong());
+  return append_record(header, [&](MutableByteSpan payload) {
+    command.SerializeToArray(payload.data(), static_cast<int>(payload.size()));
+  });
 }
 
 void JournalWriter::seal_generation() {

@@ -17,7 +17,7 @@ class JournalWriter {
   [[nodiscard]] bool has_space(uint64_t payload_size) const;
 
   // These return the result of the record's request, and require has_space().
-  Status append_record(RecordHeader header, ByteSpan payload);
+  Status append_record(RecordHeader header, absl::FunctionRef<void(MutableByteSpan)> fill_payload);
   Status append_command(RecordHeader header, const proto::JournalCommand& command);
 
   // Requires that no sealed generation exists.

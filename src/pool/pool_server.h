@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pool/read_path.h"
 #include "pool/write_path.h"
 
 namespace pairstore {
@@ -11,6 +12,7 @@ class PoolServer {
     Clock& clock;
     PoolLocator pool;
     Epoch epoch;
+    std::optional<PoolKey> key;
     PoolState& state;
     Store& store;
     Replication& replication;
@@ -33,14 +35,11 @@ class PoolServer {
   [[nodiscard]] uint64_t get_duplicate_count() const { return write_path_.get_duplicate_count(); }
 
  private:
-  void handle_read(const RequestContext& context);
-  void handle_query(const RequestContext& context, ByteSpan payload);
-
-  PoolState& state_;
-  Store& store_;
+  BlockCipher cipher_;
   ReplyQueue replies_;
   JournalWriter writer_;
   Checkpointer checkpointer_;
+  ReadPath read_path_;
   WritePath write_path_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
 #include "protocol/frame.h"
 
 namespace pairstore {
@@ -11,6 +12,12 @@ constexpr uint32_t kMetadataFormatVersion = 1;
 
 Status make_malformed_record_error(const Record& record) {
   return make_error(ErrorCode::kCorruption, "journal record {} is malformed", record.header.lsn);
+}
+
+Status add_operations(const VolumeCatalog::Operations& operations, IndexGeneration& index) {
+  if (!operations) return forward_error(operations);
+  for (const VolumeOperation& operation : *operations) index.add_volume_operation(operation);
+  return {};
 }
 
 }  // namespace
@@ -65,7 +72,8 @@ bool PoolState::release_checkpoint(const JournalPosition& checkpoint) {
 }
 
 bool PoolState::is_volume_operation(const proto::Command& command) {
-  return command.has_delete_volume();
+  return command.has_delete_volume() || command.has_clone_volume() ||
+         command.has_create_snapshot() || command.has_restore_snapshot();
 }
 
 Status PoolState::apply_effect(const Record& record) {
@@ -84,7 +92,7 @@ Status PoolState::apply_effect(const Record& record) {
 
 Status PoolState::apply_block_record(const Record& record) {
   const RecordHeader& header = record.header;
-  if (!catalog_.check_range(header.volume_id, header.volume_offset, header.length)) {
+  if (!catalog_.check_write_range(header.volume_id, header.volume_offset, header.length)) {
     return make_malformed_record_error(record);
   }
   Generation& generation = generations_.back();
@@ -131,17 +139,18 @@ Status PoolState::apply_host_command(const proto::Command& command, ClientId cli
       sessions_.close_session(client_id);
       return {};
     case proto::Command::kCreateVolume:
-      return catalog_.create_volume(command.create_volume().name(),
-                                    command.create_volume().size_bytes());
+      return catalog_.create_volume(command.create_volume());
     case proto::Command::kResizeVolume:
-      return catalog_.resize_volume(command.resize_volume().name(),
-                                    command.resize_volume().size_bytes());
-    case proto::Command::kDeleteVolume: {
-      const auto volume_id = catalog_.delete_volume(command.delete_volume().name());
-      if (!volume_id) return forward_error(volume_id);
-      index.add_volume_operation({.target_id = *volume_id, .source_id = 0});
-      return {};
-    }
+      return catalog_.resize_volume(command.resize_volume());
+    case proto::Command::kDeleteVolume:
+      return add_operations(catalog_.delete_volume(command.delete_volume()), index);
+    case proto::Command::kCloneVolume:
+      return add_operations(catalog_.clone_volume(command.clone_volume()), index);
+    case proto::Command::kCreateSnapshot:
+      record_probe("snapshot.applied");
+      return add_operations(catalog_.create_snapshot(command.create_snapshot()), index);
+    case proto::Command::kRestoreSnapshot:
+      return add_operations(catalog_.restore_snapshot(command.restore_snapshot()), index);
     case proto::Command::OPERATION_NOT_SET:
       break;
   }

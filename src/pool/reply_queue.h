@@ -7,6 +7,7 @@
 #include "base/error.h"
 #include "pool/replication.h"
 #include "protocol/host_protocol.h"
+#include "store/store.h"
 
 namespace pairstore {
 
@@ -15,6 +16,15 @@ struct RequestContext {
   uint64_t connection_id;
   HostRequest request;
 };
+
+// Returns the blocks that the request touches.
+inline BlockRange get_block_range(const HostRequest& request) {
+  const uint64_t first_block = request.offset / kBlockSize;
+  return {
+      .volume_id = request.volume_id,
+      .first_block = first_block,
+      .block_count = divide_rounding_up(request.offset + request.length, kBlockSize) - first_block};
+}
 
 class ReplySink {
  public:

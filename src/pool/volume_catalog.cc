@@ -1,11 +1,19 @@
 #include "pool/volume_catalog.h"
 
+#include <algorithm>
+
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
 namespace {
 
 constexpr size_t kMaxVolumeCount = 16384;
+
+Status check_writable(const std::string& name) {
+  if (!is_snapshot_name(name)) return {};
+  return make_error(ErrorCode::kReadOnly,
+                    "{} is a snapshot, which is read-only; clone it to change it", name);
+}
 
 }  // namespace
 
@@ -21,8 +29,8 @@ void VolumeCatalog::save(proto::PoolMetadata& metadata) const {
   for (const auto& [name, volume] : volumes_) *metadata.add_volumes() = volume;
 }
 
-Result<const Volume*> VolumeCatalog::check_range(VolumeId volume_id, uint64_t offset,
-                                                 uint64_t length) const {
+Result<const Volume*> VolumeCatalog::check_read_range(VolumeId volume_id, uint64_t offset,
+                                                      uint64_t length) const {
   const auto entry = volumes_by_id_.find(volume_id);
   if (entry == volumes_by_id_.end()) {
     return make_error(ErrorCode::kNotFound, "volume ID {} does not exist", volume_id);
@@ -41,58 +49,147 @@ Result<const Volume*> VolumeCatalog::check_range(VolumeId volume_id, uint64_t of
   return &volume;
 }
 
-Status VolumeCatalog::create_volume(const std::string& name, uint64_t size_bytes) {
-  if (Status status = validate_volume_name(name); !status) return status;
-  if (Status status = validate_volume_size(size_bytes); !status) return status;
-  if (volumes_.contains(name)) {
-    return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", name);
-  }
-  if (volumes_.size() >= kMaxVolumeCount) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      "the pool has its limit of {} volumes; use another pool", kMaxVolumeCount);
-  }
-  Volume volume;
-  volume.set_id(++last_volume_id_);
-  volume.set_name(name);
-  volume.set_size_bytes(size_bytes);
-  insert_volume(volume);
+Result<const Volume*> VolumeCatalog::check_write_range(VolumeId volume_id, uint64_t offset,
+                                                       uint64_t length) const {
+  auto volume = check_read_range(volume_id, offset, length);
+  if (!volume) return volume;
+  const Status status = check_writable((*volume)->name());
+  return status ? volume : forward_error(status);
+}
+
+Status VolumeCatalog::create_volume(const proto::Command::CreateVolume& command) {
+  Status status = validate_volume_name(command.name());
+  if (status) status = validate_volume_size(command.size_bytes());
+  if (status) status = check_new_volume(command.name(), 1);
+  if (!status) return status;
+  Volume& volume = add_volume(command.name(), Volume());
+  volume.set_size_bytes(command.size_bytes());
+  volume.set_lineage_id(volume.id());
   return {};
 }
 
-Status VolumeCatalog::resize_volume(const std::string& name, uint64_t size_bytes) {
-  const auto volume = find_volume(name);
+Status VolumeCatalog::resize_volume(const proto::Command::ResizeVolume& command) {
+  const auto volume = find_volume(command.name());
   if (!volume) return forward_error(volume);
-  if (Status status = validate_volume_size(size_bytes); !status) return status;
-  if (size_bytes < (*volume)->size_bytes()) {
+  if (Status status = check_writable(command.name()); !status) return status;
+  if (Status status = validate_volume_size(command.size_bytes()); !status) return status;
+  if (command.size_bytes() < (*volume)->size_bytes()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot shrink volume {} from {} to {} bytes, which would discard data; "
                       "copy it to a smaller volume instead",
-                      name, (*volume)->size_bytes(), size_bytes);
+                      command.name(), (*volume)->size_bytes(), command.size_bytes());
   }
-  (*volume)->set_size_bytes(size_bytes);
+  (*volume)->set_size_bytes(command.size_bytes());
   return {};
 }
 
-Result<VolumeId> VolumeCatalog::delete_volume(const std::string& name) {
-  const auto volume = find_volume(name);
+VolumeCatalog::Operations VolumeCatalog::delete_volume(
+    const proto::Command::DeleteVolume& command) {
+  const auto volume = find_volume(command.name());
   if (!volume) return forward_error(volume);
-  const VolumeId volume_id = (*volume)->id();
-  volumes_by_id_.erase(volume_id);
-  volumes_.erase(name);
-  return volume_id;
+  const VolumeOperation operation{.target_id = (*volume)->id(), .source_id = 0};
+  volumes_by_id_.erase(operation.target_id);
+  volumes_.erase(command.name());
+  return std::vector{operation};
+}
+
+VolumeCatalog::Operations VolumeCatalog::clone_volume(const proto::Command::CloneVolume& command) {
+  Status status = validate_volume_name(command.name());
+  if (status) status = check_new_volume(command.name(), 1);
+  if (!status) return forward_error(status);
+  const auto source = find_volume(command.source_name());
+  if (!source) return forward_error(source);
+  return std::vector{VolumeOperation{.target_id = add_volume(command.name(), **source).id(),
+                                     .source_id = (*source)->id()}};
+}
+
+VolumeCatalog::Operations VolumeCatalog::create_snapshot(
+    const proto::Command::SnapshotSet& command) {
+  const auto sources = find_snapshot_sources(command);
+  if (!sources) return forward_error(sources);
+  for (const Volume* source : *sources) {
+    const Status status =
+        check_new_volume(make_snapshot_name(source->name(), command.name()), sources->size());
+    if (!status) return forward_error(status);
+  }
+  std::vector<VolumeOperation> operations;
+  for (const Volume* source : *sources) {
+    Volume& snapshot = add_volume(make_snapshot_name(source->name(), command.name()), *source);
+    snapshot.set_snapshot_unix_time(command.unix_time());
+    operations.push_back({.target_id = snapshot.id(), .source_id = source->id()});
+  }
+  return operations;
+}
+
+VolumeCatalog::Operations VolumeCatalog::restore_snapshot(
+    const proto::Command::SnapshotSet& command) {
+  const auto targets = find_snapshot_sources(command);
+  if (!targets) return forward_error(targets);
+  std::vector<std::pair<Volume*, const Volume*>> restorations;
+  for (Volume* target : *targets) {
+    const auto snapshot = find_volume(make_snapshot_name(target->name(), command.name()));
+    if (!snapshot) return forward_error(snapshot);
+    restorations.emplace_back(target, *snapshot);
+  }
+  std::vector<VolumeOperation> operations;
+  for (const auto& [target, snapshot] : restorations) {
+    // The snapshot can be of an earlier volume with the same name.
+    target->set_lineage_id(snapshot->lineage_id());
+    target->set_size_bytes(std::max(target->size_bytes(), snapshot->size_bytes()));
+    operations.push_back({.target_id = target->id(), .source_id = snapshot->id()});
+  }
+  return operations;
 }
 
 Result<Volume*> VolumeCatalog::find_volume(const std::string& name) {
   const auto entry = volumes_.find(name);
   if (entry == volumes_.end()) {
-    return make_error(ErrorCode::kNotFound, "volume {:?} does not exist", name);
+    return make_error(ErrorCode::kNotFound, "{} {:?} does not exist", get_volume_kind(name), name);
   }
   return &entry->second;
 }
 
-void VolumeCatalog::insert_volume(const Volume& volume) {
-  const auto [entry, is_inserted] = volumes_.emplace(volume.name(), volume);
-  if (is_inserted) volumes_by_id_[volume.id()] = &entry->second;
+Result<std::vector<Volume*>> VolumeCatalog::find_snapshot_sources(
+    const proto::Command::SnapshotSet& command) {
+  if (const Status status = validate_volume_name(command.name()); !status)
+    return forward_error(status);
+  std::vector<Volume*> sources;
+  for (const std::string& name : command.volume_names()) {
+    if (const Status status = validate_volume_name(name); !status) return forward_error(status);
+    const auto volume = find_volume(name);
+    if (!volume) return forward_error(volume);
+    if (std::ranges::find(sources, *volume) == sources.end()) sources.push_back(*volume);
+  }
+  if (sources.empty()) return make_error(ErrorCode::kInvalidArgument, "volume_names is empty");
+  return sources;
+}
+
+Status VolumeCatalog::check_new_volume(const std::string& name, size_t new_volume_count) const {
+  if (volumes_.contains(name)) {
+    return make_error(ErrorCode::kAlreadyExists, "{} {} already exists", get_volume_kind(name),
+                      name);
+  }
+  if (volumes_.size() + new_volume_count > kMaxVolumeCount) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the pool has its limit of {} volumes and snapshots; delete some",
+                      kMaxVolumeCount);
+  }
+  return {};
+}
+
+Volume& VolumeCatalog::add_volume(const std::string& name, const Volume& source) {
+  Volume volume;
+  volume.set_id(++last_volume_id_);
+  volume.set_name(name);
+  volume.set_size_bytes(source.size_bytes());
+  volume.set_lineage_id(source.lineage_id());
+  return insert_volume(volume);
+}
+
+Volume& VolumeCatalog::insert_volume(const Volume& volume) {
+  Volume& entry = volumes_.emplace(volume.name(), volume).first->second;
+  volumes_by_id_[entry.id()] = &entry;
+  return entry;
 }
 
 }  // namespace pairstore

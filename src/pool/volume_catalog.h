@@ -4,32 +4,46 @@
 
 #include <map>
 
-#include "base/error.h"
-#include "base/types.h"
 #include "protocol/pool_state.pb.h"
+#include "store/store.h"
 
 namespace pairstore {
 
 using Volume = proto::PoolMetadata::Volume;
 
-// The names and sizes of a pool's volumes. A failed operation changes nothing.
+// The names and sizes of a pool's volumes. A snapshot is a read-only volume named VOLUME@SNAPSHOT.
+// Volumes, snapshots and clones do not depend on each other, and can be deleted in any order.
+//
+// A failed operation changes nothing. A successful one returns what the store must do.
 class VolumeCatalog {
  public:
+  using Operations = Result<std::vector<VolumeOperation>>;
+
   void load(const proto::PoolMetadata& metadata);
   void save(proto::PoolMetadata& metadata) const;
 
   [[nodiscard]] const std::map<std::string, Volume>& get_volumes() const { return volumes_; }
-  // Returns the volume if the range is a valid host request for it.
-  [[nodiscard]] Result<const Volume*> check_range(VolumeId volume_id, uint64_t offset,
-                                                  uint64_t length) const;
+  // These return the volume if the range is a valid host request for it.
+  [[nodiscard]] Result<const Volume*> check_read_range(VolumeId volume_id, uint64_t offset,
+                                                       uint64_t length) const;
+  [[nodiscard]] Result<const Volume*> check_write_range(VolumeId volume_id, uint64_t offset,
+                                                        uint64_t length) const;
 
-  Status create_volume(const std::string& name, uint64_t size_bytes);
-  Status resize_volume(const std::string& name, uint64_t size_bytes);
-  Result<VolumeId> delete_volume(const std::string& name);
+  Status create_volume(const proto::Command::CreateVolume& command);
+  Status resize_volume(const proto::Command::ResizeVolume& command);
+  Operations delete_volume(const proto::Command::DeleteVolume& command);
+  Operations clone_volume(const proto::Command::CloneVolume& command);
+  Operations create_snapshot(const proto::Command::SnapshotSet& command);
+  Operations restore_snapshot(const proto::Command::SnapshotSet& command);
 
  private:
   Result<Volume*> find_volume(const std::string& name);
-  void insert_volume(const Volume& volume);
+  // Returns the volumes that the snapshot set names.
+  Result<std::vector<Volume*>> find_snapshot_sources(const proto::Command::SnapshotSet& command);
+  [[nodiscard]] Status check_new_volume(const std::string& name, size_t new_volume_count) const;
+  // Adds a volume with a new ID and the size and lineage of source.
+  Volume& add_volume(const std::string& name, const Volume& source);
+  Volume& insert_volume(const Volume& volume);
 
   std::map<std::string, Volume> volumes_;
   absl::flat_hash_map<VolumeId, const Volume*> volumes_by_id_;

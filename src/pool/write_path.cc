@@ -22,19 +22,14 @@ RecordHeader make_record_header(const HostRequest& request, RecordType type) {
 }
 
 uint64_t get_allocation_bound(const Store& store, const HostRequest& request) {
-  const uint64_t end_offset = request.offset + request.length;
-  const auto get_bound = [&](uint64_t first_block, uint64_t end_block) {
-    return store.get_allocation_bound({.volume_id = request.volume_id,
-                                       .first_block = first_block,
-                                       .block_count = end_block - first_block});
-  };
-  if (request.opcode == HostOpcode::kWrite) {
-    return get_bound(request.offset / kBlockSize, divide_rounding_up(end_offset, kBlockSize));
-  }
+  if (request.opcode == HostOpcode::kWrite)
+    return store.get_allocation_bound(get_block_range(request));
   // Zeroing part of a block rewrites the block.
   uint64_t bound = 0;
-  for (const uint64_t edge : {request.offset, end_offset}) {
-    if (edge % kBlockSize != 0) bound += get_bound(edge / kBlockSize, (edge / kBlockSize) + 1);
+  for (const uint64_t edge : {request.offset, request.offset + request.length}) {
+    if (edge % kBlockSize == 0) continue;
+    bound += store.get_allocation_bound(
+        {.volume_id = request.volume_id, .first_block = edge / kBlockSize, .block_count = 1});
   }
   return bound;
 }
@@ -50,6 +45,7 @@ WritePath::WritePath(const Dependencies& dependencies)
       writer_(dependencies.writer),
       checkpointer_(dependencies.checkpointer),
       store_(dependencies.store),
+      cipher_(dependencies.cipher),
       replies_(dependencies.replies),
       admission_timer_(clock_.create_timer([this] { admit_queued_requests(); })),
       expiry_timer_(clock_, pool_.get_settings().session.expiry / kExpiryChecksPerPeriod,
@@ -124,7 +120,7 @@ bool WritePath::try_execute(const RequestContext& context, ByteSpan payload) {
 bool WritePath::try_execute_block_request(const RequestContext& context, ByteSpan payload) {
   const HostRequest& request = context.request;
   const auto volume =
-      state_.get_catalog().check_range(request.volume_id, request.offset, request.length);
+      state_.get_catalog().check_write_range(request.volume_id, request.offset, request.length);
   const auto space = volume ? check_pool_space(request) : forward_error(volume);
   if (!space) {
     refuse_request(context, space.error());
@@ -142,7 +138,10 @@ bool WritePath::try_execute_block_request(const RequestContext& context, ByteSpa
   header.volume_offset = request.offset;
   header.length = request.length;
   header.allocation_bytes = static_cast<uint32_t>(*allocation_bytes);
-  send_reply(context, writer_.append_record(header, payload));
+  const auto encrypt_payload = [&](MutableByteSpan ciphertext) {
+    cipher_.encrypt_sectors((*volume)->lineage_id(), request.offset, payload, ciphertext);
+  };
+  send_reply(context, writer_.append_record(header, encrypt_payload));
   return true;
 }
 
@@ -186,7 +185,7 @@ void WritePath::open_session(const RequestContext& context, ByteSpan payload) {
 void WritePath::refuse_request(const RequestContext& context, const Error& error) {
   RecordHeader header = make_record_header(context.request, RecordType::kRefusal);
   header.status = error.code;
-  PAIRSTORE_CHECK(!writer_.append_record(header, {}).has_value());
+  std::ignore = writer_.append_record(header, [](MutableByteSpan /*payload*/) {});
   send_reply(context, std::unexpected(error));
 }
 

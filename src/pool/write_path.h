@@ -1,5 +1,6 @@
 #pragma once
 
+#include "encryption/block_cipher.h"
 #include "io/periodic_timer.h"
 #include "pool/checkpointer.h"
 #include "pool/fair_queue.h"
@@ -17,6 +18,7 @@ class WritePath {
     JournalWriter& writer;
     Checkpointer& checkpointer;
     Store& store;
+    BlockCipher& cipher;
     ReplyQueue& replies;
   };
 
@@ -58,6 +60,7 @@ class WritePath {
   JournalWriter& writer_;
   Checkpointer& checkpointer_;
   Store& store_;
+  BlockCipher& cipher_;
   ReplyQueue& replies_;
   FairQueue queue_;
   bool is_paused_ = false;

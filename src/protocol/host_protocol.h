@@ -14,18 +14,20 @@ namespace pairstore {
 
 inline constexpr uint32_t kMaxTransferSize = 256 * kKiB;  // Of one kRead or kWrite.
 inline constexpr uint32_t kMaxZeroSize = 1 * kGiB;        // Of one kZero.
+inline constexpr uint32_t kMaxMapSize = 256 * kMiB;       // Of one kMapAllocation.
 inline constexpr uint32_t kMaxCommandSize = 16 * kKiB;    // Of any other request's payload.
 // Upper bound (exclusive) of sequence_number - first_unanswered.
 inline constexpr uint64_t kSequenceWindowSize = 16384;
 
 enum class HostOpcode : uint32_t {
-  kRead = 1,         // The reply's payload is the data.
-  kWrite = 2,        // The payload is the data. Durable when acknowledged, so there is no flush.
-  kZero = 3,         // Deallocates the range, which then reads as zeros.
-  kOpenSession = 4,  // proto::OpenSession, answered with proto::SessionGrant. client_id is 0.
-  kCommand = 5,      // proto::Command. Applied once per request ID, like kWrite and kZero.
-  kQuery = 6,        // proto::Query, answered with proto::QueryResult. Needs no session.
-  kKeepalive = 7,    // Postpones the expiry of client_id, if it is not 0. Has no HostReply.
+  kRead = 1,           // The reply's payload is the data.
+  kWrite = 2,          // The payload is the data. Durable when acknowledged, so there is no flush.
+  kZero = 3,           // Deallocates the range, which then reads as zeros.
+  kOpenSession = 4,    // proto::OpenSession, answered with proto::SessionGrant. client_id is 0.
+  kCommand = 5,        // proto::Command. Applied once per request ID, like kWrite and kZero.
+  kQuery = 6,          // proto::Query, answered with proto::QueryResult. Needs no session.
+  kKeepalive = 7,      // Postpones the expiry of client_id, if it is not 0. Has no HostReply.
+  kMapAllocation = 8,  // Answered with proto::AllocationMap.
 };
 
 // The body of a kHostRequest frame, followed by the payload.

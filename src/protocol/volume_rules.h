@@ -48,4 +48,18 @@ inline Status validate_volume_range(uint64_t offset, uint64_t length, uint64_t v
   return {};
 }
 
+// A snapshot is addressed like a volume, by the name VOLUME@SNAPSHOT.
+inline constexpr char kSnapshotSeparator = '@';
+
+inline bool is_snapshot_name(std::string_view name) { return name.contains(kSnapshotSeparator); }
+
+inline std::string make_snapshot_name(std::string_view volume_name,
+                                      std::string_view snapshot_name) {
+  return fmt::format("{}{}{}", volume_name, kSnapshotSeparator, snapshot_name);
+}
+
+inline std::string_view get_volume_kind(std::string_view name) {
+  return is_snapshot_name(name) ? "snapshot" : "volume";
+}
+
 }  // namespace pairstore

@@ -75,6 +75,12 @@ class Store {
   virtual void read_blocks(BlockRange range, MutableByteSpan destination,
                            Callback<Status> on_complete) = 0;
 
+  // Returns the parts of range that hold data, in order, from the same checkpoints as
+  // read_blocks().
+  virtual Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) {
+    co_return std::vector{range};
+  }
+
   // Makes batch durable and returns the new root, which the caller commits to the mailbox. Until
   // confirm_checkpoint(), the next owner may open either root, and after the previous root it
   // writes the same batch again. batch stays valid until the task ends. One runs at a time.

@@ -1,0 +1,1 @@
+pairstore_add_library(encryption pairstore_io OpenSSL::Crypto)

@@ -1,0 +1,85 @@
+#include "pool/read_path.h"
+
+#include "pool/allocation_map.h"
+#include "pool/sector_reader.h"
+#include "protocol/frame.h"
+
+namespace pairstore {
+
+void ReadPath::handle_read(const RequestContext& context) {
+  const HostRequest& request = context.request;
+  const Volume* volume = find_readable_volume(context);
+  if (volume == nullptr) return;
+
+  const uint64_t buffer_size = get_block_range(request).block_count * kBlockSize;
+  const auto reply = std::make_shared<ReadReply>(context, buffer_size);
+  const auto on_complete = [this, reply, lineage_id = volume->lineage_id()](const Status& status) {
+    if (!status) {
+      replies_.set_read_result(*reply, forward_error(status));
+      return;
+    }
+    const HostRequest& read = reply->context.request;
+    const MutableByteSpan blocks = reply->buffer.get_bytes();
+    cipher_.decrypt_blocks(lineage_id, read.offset / kBlockSize, blocks);
+    replies_.set_read_result(*reply, blocks.subspan(read.offset % kBlockSize, read.length));
+  };
+  const SectorRead read{.volume_id = request.volume_id,
+                        .offset = request.offset,
+                        .length = request.length,
+                        .generation_count = state_.get_generations().size(),
+                        .blocks = reply->buffer.get_bytes()};
+  const uint64_t required_offset = read_sectors(state_, store_, read, on_complete);
+  replies_.hold_read_reply(reply, required_offset);
+}
+
+void ReadPath::handle_map_allocation(const RequestContext& context) {
+  if (find_readable_volume(context) == nullptr) return;
+  map_tasks_.remove_if([](const Task<>& task) { return !task.is_running(); });
+  map_tasks_.push_back(send_allocation_map(context));
+}
+
+void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
+  const auto query = parse_message<proto::Query>(payload);
+  if (!query) {
+    replies_.send_read_reply(context, make_error(ErrorCode::kInvalidArgument, "malformed Query"),
+                             0);
+    return;
+  }
+  const auto& volumes = state_.get_catalog().get_volumes();
+  const auto [first, last] = query->volume_name().empty()
+                                 ? std::pair(volumes.begin(), volumes.end())
+                                 : volumes.equal_range(query->volume_name());
+  proto::QueryResult result;
+  for (const auto& [name, volume] : std::ranges::subrange(first, last)) {
+    proto::VolumeInfo& info = *result.add_volumes();
+    info.set_id(volume.id());
+    info.set_name(name);
+    info.set_size_bytes(volume.size_bytes());
+    info.set_used_bytes(store_.get_volume_used_bytes(volume.id()));
+  }
+  replies_.send_read_reply(context, view_as_bytes(result.SerializeAsString()),
+                           state_.get_read_barrier_offset());
+}
+
+const Volume* ReadPath::find_readable_volume(const RequestContext& context) {
+  const HostRequest& request = context.request;
+  const Status session = state_.get_sessions().check_session(request.client_id);
+  const auto volume = session ? state_.get_catalog().check_read_range(
+                                    request.volume_id, request.offset, request.length)
+                              : forward_error(session);
+  if (volume) return *volume;
+  replies_.send_read_reply(context, forward_error(volume), state_.get_read_barrier_offset());
+  return nullptr;
+}
+
+Task<> ReadPath::send_allocation_map(RequestContext context) {
+  const uint64_t required_offset = state_.get_ring().get_head().offset;
+  const Result<proto::AllocationMap> map =
+      co_await find_allocated_extents(state_, store_, get_block_range(context.request));
+  const std::string message = map ? map->SerializeAsString() : "";
+  replies_.send_read_reply(context,
+                           map ? Result<ByteSpan>(view_as_bytes(message)) : forward_error(map),
+                           required_offset);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,1 @@
+pairstore_add_test(encryption pairstore_encryption pairstore_uring)
