@@ -5,6 +5,7 @@
 #include <map>
 
 #include "pool/reply_queue.h"
+#include "protocol/volume_rules.h"
 
 namespace pairstore {
 
@@ -13,17 +14,18 @@ struct QueuedRequest {
   Bytes payload;
 };
 
-// Requests that wait for admission, in self-clocked fair order: backlogged volumes get equal bytes,
-// and a small request of an idle volume overtakes them. Each volume's requests stay in order. The
-// connections bound its size.
+// Requests that wait for admission, in self-clocked fair order: backlogged volumes get bytes in
+// proportion to their weights, and a small request of an idle volume overtakes them. Each volume's
+// requests stay in order. The connections bound its size.
 class FairQueue {
  public:
   [[nodiscard]] bool is_empty() const { return requests_.empty(); }
   [[nodiscard]] const QueuedRequest& get_front() const { return requests_.begin()->second; }
 
-  void push_request(const RequestContext& context, ByteSpan payload) {
+  void push_request(const RequestContext& context, ByteSpan payload, uint64_t weight) {
     uint64_t& finish_tag = last_finish_tags_[context.request.volume_id];
-    finish_tag = std::max(finish_tag, virtual_time_) + get_record_size(payload.size());
+    finish_tag = std::max(finish_tag, virtual_time_) +
+                 (get_record_size(payload.size()) * kMaxVolumeWeight / weight);
     requests_.emplace(finish_tag,
                       QueuedRequest{.context = context, .payload = copy_bytes(payload)});
   }
@@ -33,6 +35,7 @@ class FairQueue {
     virtual_time_ = front.key();
     const auto last_tag = last_finish_tags_.find(front.mapped().context.request.volume_id);
     if (last_tag->second == virtual_time_) last_finish_tags_.erase(last_tag);
+    if (requests_.empty()) virtual_time_ = 0;
   }
 
  private:

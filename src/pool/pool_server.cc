@@ -23,7 +23,9 @@ PoolServer::PoolServer(Dependencies dependencies)
                    .checkpointer = checkpointer_,
                    .store = dependencies.store,
                    .cipher = cipher_,
-                   .replies = replies_}) {}
+                   .replies = replies_}),
+      throttle_(dependencies.clock, dependencies.state.get_catalog(),
+                std::bind_front(&PoolServer::dispatch_request, this)) {}
 
 Status PoolServer::validate_request(const HostRequest& request, ByteSpan payload) {
   const bool is_in_window =
@@ -59,6 +61,15 @@ Status PoolServer::validate_request(const HostRequest& request, ByteSpan payload
 
 void PoolServer::handle_request(const RequestContext& context, ByteSpan payload) {
   write_path_.record_client_activity(context.request.client_id);
+  const HostOpcode opcode = context.request.opcode;
+  if (opcode == HostOpcode::kRead || opcode == HostOpcode::kWrite || opcode == HostOpcode::kZero) {
+    throttle_.submit_request(context, payload);
+  } else {
+    dispatch_request(context, payload);
+  }
+}
+
+void PoolServer::dispatch_request(const RequestContext& context, ByteSpan payload) {
   switch (context.request.opcode) {
     case HostOpcode::kRead:
       read_path_.handle_read(context);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pool/read_path.h"
+#include "pool/volume_throttle.h"
 #include "pool/write_path.h"
 
 namespace pairstore {
@@ -35,12 +36,15 @@ class PoolServer {
   [[nodiscard]] uint64_t get_duplicate_count() const { return write_path_.get_duplicate_count(); }
 
  private:
+  void dispatch_request(const RequestContext& context, ByteSpan payload);
+
   BlockCipher cipher_;
   ReplyQueue replies_;
   JournalWriter writer_;
   Checkpointer checkpointer_;
   ReadPath read_path_;
   WritePath write_path_;
+  VolumeThrottle throttle_;
 };
 
 }  // namespace pairstore

@@ -142,6 +142,8 @@ Status PoolState::apply_host_command(const proto::Command& command, ClientId cli
       return catalog_.create_volume(command.create_volume());
     case proto::Command::kResizeVolume:
       return catalog_.resize_volume(command.resize_volume());
+    case proto::Command::kSetVolumeLimits:
+      return catalog_.set_limits(command.set_volume_limits());
     case proto::Command::kDeleteVolume:
       return add_operations(catalog_.delete_volume(command.delete_volume()), index);
     case proto::Command::kCloneVolume:

@@ -54,6 +54,8 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
     proto::VolumeInfo& info = *result.add_volumes();
     info.set_id(volume.id());
     info.set_name(name);
+    info.set_snapshot_unix_time(volume.snapshot_unix_time());
+    *info.mutable_limits() = volume.limits();
     info.set_size_bytes(volume.size_bytes());
     info.set_used_bytes(store_.get_volume_used_bytes(volume.id()));
   }

@@ -29,6 +29,12 @@ void VolumeCatalog::save(proto::PoolMetadata& metadata) const {
   for (const auto& [name, volume] : volumes_) *metadata.add_volumes() = volume;
 }
 
+const proto::VolumeLimits& VolumeCatalog::get_limits(VolumeId volume_id) const {
+  const auto entry = volumes_by_id_.find(volume_id);
+  return entry == volumes_by_id_.end() ? proto::VolumeLimits::default_instance()
+                                       : entry->second->limits();
+}
+
 Result<const Volume*> VolumeCatalog::check_read_range(VolumeId volume_id, uint64_t offset,
                                                       uint64_t length) const {
   const auto entry = volumes_by_id_.find(volume_id);
@@ -80,6 +86,18 @@ Status VolumeCatalog::resize_volume(const proto::Command::ResizeVolume& command)
                       command.name(), (*volume)->size_bytes(), command.size_bytes());
   }
   (*volume)->set_size_bytes(command.size_bytes());
+  return {};
+}
+
+Status VolumeCatalog::set_limits(const proto::Command::SetVolumeLimits& command) {
+  const auto volume = find_volume(command.name());
+  if (!volume) return forward_error(volume);
+  const uint64_t weight = get_volume_weight(command.limits());
+  if (weight == 0 || weight > kMaxVolumeWeight) {
+    return make_error(ErrorCode::kInvalidArgument, "weight {} is not between 1 and {}", weight,
+                      kMaxVolumeWeight);
+  }
+  (*volume)->mutable_limits()->MergeFrom(command.limits());
   return {};
 }
 

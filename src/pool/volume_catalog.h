@@ -23,6 +23,8 @@ class VolumeCatalog {
   void save(proto::PoolMetadata& metadata) const;
 
   [[nodiscard]] const std::map<std::string, Volume>& get_volumes() const { return volumes_; }
+  // An unknown volume has the default limits.
+  [[nodiscard]] const proto::VolumeLimits& get_limits(VolumeId volume_id) const;
   // These return the volume if the range is a valid host request for it.
   [[nodiscard]] Result<const Volume*> check_read_range(VolumeId volume_id, uint64_t offset,
                                                        uint64_t length) const;
@@ -31,6 +33,7 @@ class VolumeCatalog {
 
   Status create_volume(const proto::Command::CreateVolume& command);
   Status resize_volume(const proto::Command::ResizeVolume& command);
+  Status set_limits(const proto::Command::SetVolumeLimits& command);
   Operations delete_volume(const proto::Command::DeleteVolume& command);
   Operations clone_volume(const proto::Command::CloneVolume& command);
   Operations create_snapshot(const proto::Command::SnapshotSet& command);

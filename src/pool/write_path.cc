@@ -55,7 +55,9 @@ WritePath::WritePath(const Dependencies& dependencies)
 
 void WritePath::handle_request(const RequestContext& context, ByteSpan payload) {
   if (answer_without_record(context)) return;
-  if (!queue_.is_empty() || !try_execute(context, payload)) queue_.push_request(context, payload);
+  if (queue_.is_empty() && try_execute(context, payload)) return;
+  const proto::VolumeLimits& limits = state_.get_catalog().get_limits(context.request.volume_id);
+  queue_.push_request(context, payload, get_volume_weight(limits));
 }
 
 void WritePath::record_client_activity(ClientId client_id) {

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "protocol/host.pb.h"
 
 namespace pairstore {
 
@@ -46,6 +47,13 @@ inline Status validate_volume_range(uint64_t offset, uint64_t length, uint64_t v
                       volume_size);
   }
   return {};
+}
+
+inline constexpr uint64_t kDefaultVolumeWeight = 100;
+inline constexpr uint64_t kMaxVolumeWeight = 10000;
+
+inline uint64_t get_volume_weight(const proto::VolumeLimits& limits) {
+  return limits.has_weight() ? limits.weight() : kDefaultVolumeWeight;
 }
 
 // A snapshot is addressed like a volume, by the name VOLUME@SNAPSHOT.

@@ -9,7 +9,7 @@ TEST(FairQueueTest, SmallWritesOvertakeABacklogAndEachVolumeKeepsItsOrder) {
   FairQueue queue;
   const auto push_write = [&](VolumeId volume_id, uint64_t sequence_number, size_t size) {
     queue.push_request({.request = {.sequence_number = sequence_number, .volume_id = volume_id}},
-                       Bytes(size));
+                       Bytes(size), kDefaultVolumeWeight);
   };
   push_write(1, 1, 256 * kKiB);
   push_write(1, 2, 256 * kKiB);
@@ -22,6 +22,20 @@ TEST(FairQueueTest, SmallWritesOvertakeABacklogAndEachVolumeKeepsItsOrder) {
   for (; !queue.is_empty(); queue.pop_front())
     order.push_back(queue.get_front().context.request.sequence_number);
   EXPECT_THAT(order, testing::ElementsAre(4, 5, 2, 3));
+}
+
+TEST(FairQueueTest, BackloggedVolumesShareBytesByWeight) {
+  FairQueue queue;
+  for (int count = 0; count < 400; ++count) {
+    queue.push_request({.request = {.volume_id = 1}}, Bytes(4096), 100);
+    queue.push_request({.request = {.volume_id = 2}}, Bytes(4096), 300);
+  }
+  std::array<int, 3> served_counts{};
+  for (int count = 0; count < 400; ++count) {
+    ++served_counts[queue.get_front().context.request.volume_id];
+    queue.pop_front();
+  }
+  EXPECT_THAT(served_counts, testing::ElementsAre(0, 100, 300));
 }
 
 }  // namespace
