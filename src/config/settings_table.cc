@@ -52,12 +52,21 @@ Setting bind_duration(std::string_view key, Duration& member,
   return bind_value(key, member, parse_value, add_quotes(format_duration(member)));
 }
 
-[[maybe_unused]] Setting bind_size(std::string_view key, uint64_t& member) {
+Setting bind_size(std::string_view key, uint64_t& member) {
   return bind_value(key, member, parse_size, add_quotes(format_size(member)));
 }
 
 Setting bind_count(std::string_view key, uint64_t& member) {
   return bind_value(key, member, parse_count, std::to_string(member));
+}
+
+Setting bind_rate(std::string_view key, uint64_t& bytes_per_second) {
+  const auto parse_value = [](std::string_view text) -> Result<uint64_t> {
+    auto size_bytes = parse_size(text);
+    if (!size_bytes || *size_bytes >= kMiB) return size_bytes;
+    return make_error(ErrorCode::kInvalidArgument, "'{}' is too low; use at least 1M", text);
+  };
+  return bind_value(key, bytes_per_second, parse_value, add_quotes(format_size(bytes_per_second)));
 }
 
 Setting bind_boolean(std::string_view key, bool& member) {
@@ -88,8 +97,13 @@ std::vector<Setting> bind_settings(Settings& settings) {
       bind_duration("giveback.stable_period", settings.giveback.stable_period, Duration::zero()),
       bind_duration("checkpoint.interval", settings.checkpoint.interval),
       bind_boolean("encryption.enabled", settings.encryption.enabled),
+      bind_size("store.map_cache_size", settings.store.map_cache_size),
+      bind_size("store.read_cache_size", settings.store.read_cache_size),
       bind_duration("session.expiry", settings.session.expiry),
       bind_count("session.max_count", settings.session.max_count),
+      bind_rate("rebuild.bytes_per_second", settings.rebuild.bytes_per_second),
+      bind_rate("scrub.bytes_per_second", settings.scrub.bytes_per_second),
+      bind_duration("scrub.interval", settings.scrub.interval),
   };
 }
 
