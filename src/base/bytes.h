@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstring>
@@ -59,6 +60,11 @@ inline std::string_view view_as_text(ByteSpan bytes) {
 }
 
 inline Bytes copy_bytes(ByteSpan bytes) { return {bytes.begin(), bytes.end()}; }
+
+// Copies source to the start of destination. With g++ 12, std::ranges::copy does so byte by byte.
+inline void copy_into(MutableByteSpan destination, ByteSpan source) {
+  std::copy_n(source.data(), source.size(), destination.data());
+}
 
 void append_bytes(Bytes& destination, ByteSpan source);
 

@@ -28,7 +28,7 @@ BlockCipher::BlockCipher(const std::optional<PoolKey>& key) {
 void BlockCipher::encrypt_sectors(VolumeId lineage_id, uint64_t offset, ByteSpan plaintext,
                                   MutableByteSpan ciphertext) {
   if (!encryptor_) {
-    std::ranges::copy(plaintext, ciphertext.begin());
+    copy_into(ciphertext, plaintext);
     return;
   }
   while (!plaintext.empty()) {
@@ -41,9 +41,9 @@ void BlockCipher::encrypt_sectors(VolumeId lineage_id, uint64_t offset, ByteSpan
       // OpenSSL starts at the beginning of a data unit, so encrypt a prefix and discard it.
       std::array<std::byte, kBlockSize> buffer{};
       const MutableByteSpan padded = std::span(buffer).first(prefix_size + size);
-      std::ranges::copy(plaintext.first(size), padded.subspan(prefix_size).begin());
+      copy_into(padded.subspan(prefix_size), plaintext.first(size));
       transform_block(*encryptor_, lineage_id, offset / kBlockSize, padded, padded);
-      std::ranges::copy(padded.subspan(prefix_size), ciphertext.begin());
+      copy_into(ciphertext, padded.subspan(prefix_size));
     }
     offset += size;
     plaintext = plaintext.subspan(size);

@@ -59,9 +59,8 @@ Record JournalRing::append_record(RecordHeader header,
 
 Record JournalRing::append_record(const RecordHeader& header, ByteSpan payload) {
   PAIRSTORE_CHECK(payload.size() == header.get_payload_size());
-  return append_record(header, [payload](MutableByteSpan destination) {
-    std::ranges::copy(payload, destination.begin());
-  });
+  return append_record(header,
+                       [payload](MutableByteSpan destination) { copy_into(destination, payload); });
 }
 
 void JournalRing::pad_to_block(Epoch epoch) {

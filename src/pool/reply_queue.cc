@@ -37,7 +37,7 @@ void ReplyQueue::send_read_reply(const RequestContext& context, Result<ByteSpan>
                                  uint64_t required_offset) {
   const auto reply = std::make_shared<ReadReply>(context, result ? result->size() : 0);
   if (result) {
-    std::ranges::copy(*result, reply->buffer.get_bytes().begin());
+    copy_into(reply->buffer.get_bytes(), *result);
     result = reply->buffer.get_bytes();
   }
   set_read_result(*reply, std::move(result));

@@ -23,8 +23,9 @@ struct StoreReads {
   void finish_read(const Status& read_status) {
     if (!read_status) status = read_status;
     if (--pending_count > 0) return;
-    for (const SavedSector& sector : saved_sectors)
-      std::ranges::copy(sector.data, sector.destination);
+    for (const SavedSector& sector : saved_sectors) {
+      std::memcpy(sector.destination, sector.data.data(), kSectorSize);
+    }
     on_complete(status);
   }
 

@@ -41,18 +41,9 @@ Result<const Volume*> VolumeCatalog::check_read_range(VolumeId volume_id, uint64
   if (entry == volumes_by_id_.end()) {
     return make_error(ErrorCode::kNotFound, "volume ID {} does not exist", volume_id);
   }
-  const Volume& volume = *entry->second;
-  if (length == 0 || offset % kSectorSize != 0 || length % kSectorSize != 0) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "offset {} and length {} must be multiples of {}, and length must not be 0",
-                      offset, length, kSectorSize);
-  }
-  if (offset > volume.size_bytes() || length > volume.size_bytes() - offset) {
-    return make_error(ErrorCode::kOutOfRange,
-                      "offset {} and length {} are outside volume {}, which has {} bytes", offset,
-                      length, volume.name(), volume.size_bytes());
-  }
-  return &volume;
+  const Status status = validate_volume_range(offset, length, entry->second->size_bytes());
+  if (!status) return forward_error(status);
+  return entry->second;
 }
 
 Result<const Volume*> VolumeCatalog::check_write_range(VolumeId volume_id, uint64_t offset,
