@@ -97,6 +97,7 @@ std::vector<Setting> bind_settings(Settings& settings) {
       bind_boolean("giveback.automatic", settings.giveback.automatic),
       bind_duration("giveback.stable_period", settings.giveback.stable_period, Duration::zero()),
       bind_duration("checkpoint.interval", settings.checkpoint.interval),
+      bind_boolean("encryption.enabled", settings.encryption.enabled),
       bind_size("store.map_cache_size", settings.store.map_cache_size),
       bind_size("store.read_cache_size", settings.store.read_cache_size),
       bind_duration("session.expiry", settings.session.expiry),
