@@ -3,7 +3,6 @@
 
 #include "config/units.h"
 #include "file_disk_array.h"
-#include "in_place_store/in_place_store.h"
 #include "io/condition.h"
 #include "log_store/log_store.h"
 
@@ -16,7 +15,7 @@ struct Options {
   uint64_t fill_percent = 50;
   uint64_t overwrite_count = 4;
   bool is_skewed = false;
-  bool is_in_place = false;
+  
 };
 
 Task<> fill_file_range(DiskFile& file, uint64_t begin, uint64_t end, ByteSpan data) {
@@ -92,21 +91,14 @@ void measure_drain(StoreDriver& driver, const FileDiskArray& disks, const Option
 void run_benchmark(const Options& options) {
   const uint64_t capacity_bytes = get_value_or_exit(parse_size(options.capacity));
   ClusterConfig cluster = StoreDriver::make_cluster_config(capacity_bytes);
-  // Each store gets the disk size that it needs for the capacity.
-  cluster.pairs[0].pools[0].data_disk_size_bytes = align_up(
-      options.is_in_place
-          ? (capacity_bytes * 9 / 16) + (64 * kMiB)
-          : ((capacity_bytes * 11 / 8) + std::min(capacity_bytes / 2, 128 * kMiB) + (4 * kMiB)) / 4,
-      kMiB);
   const auto runtime = get_value_or_exit(UringRuntime::create());
   FileDiskArray disks(*runtime, cluster.pairs[0].pools[0], options.directory);
   measure_disk_limit(*runtime, disks);  // Allocates the files.
   fmt::print("disk_limit_mib_per_second={:.0f} ", measure_disk_limit(*runtime, disks) / kMiB);
 
-  StoreDriver::StoreFactory create_store = [](StoreEnvironment environment) {
+  const auto create_store = [](StoreEnvironment environment) {
     return std::make_unique<LogStore>(std::move(environment));
   };
-  if (options.is_in_place) create_store = create_in_place_store;
   StoreDriver driver(*runtime, disks, cluster, create_store,
                      capacity_bytes / kBlockSize * options.fill_percent / 100);
   driver.enable_stamp_recording();
@@ -142,7 +134,6 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       ->check(CLI::Range(1, 95));
   app.add_option("--overwrites", options.overwrite_count, "Before the measurement");
   app.add_flag("--skewed", options.is_skewed, "1% of the blocks get 32% of the writes");
-  app.add_flag("--in-place", options.is_in_place, "Use the in-place store");
   CLI11_PARSE(app, argc, argv);
   pairstore::run_benchmark(options);
 }

@@ -42,9 +42,11 @@ std::string get_watchdog_name(const ControllerConfig& controller) {
 }
 
 uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_per_shelf) {
-  // Any two shelves must be able to hold both copies of a full pool and of its metadata.
-  const uint64_t shelf_bytes = capacity_bytes + (capacity_bytes / 8);
-  return align_up(shelf_bytes / data_disks_per_shelf, kMiB) + (64 * kMiB);
+  // Two of three shelves hold data. The space beyond the capacity keeps garbage collection cheap in
+  // a full pool, and a small pool needs relatively more for its free segments.
+  const uint64_t data_bytes =
+      (capacity_bytes / 8 * 11) + std::min(capacity_bytes / 2, 128 * kMiB) + (4 * kMiB);
+  return std::max(align_up(data_bytes / (kShelfMajority * data_disks_per_shelf), kMiB), 4 * kMiB);
 }
 
 }  // namespace pairstore

@@ -1,5 +1,7 @@
 #include "ha/ownership.h"
 
+#include "log_store/log_store.h"
+
 namespace pairstore {
 namespace {
 
@@ -31,7 +33,7 @@ Ownership::Ownership(const NodeContext& node, Callback<> on_end)
                 .on_failure = [this](const Error& error) { end_epoch(error); }}) {}
 
 Task<Status> Ownership::open_store() {
-  store_ = create_store({
+  store_ = std::make_unique<LogStore>(StoreEnvironment{
       .runtime = node_.runtime,
       .disks = mailbox_.get_reservation(),
       .pool = node_.pool,

@@ -24,7 +24,7 @@ class LogStore final : public Store {
   Task<Result<Bytes>> read_metadata() override;
   void read_blocks(BlockRange range, MutableByteSpan destination,
                    Callback<Status> on_complete) override;
-  Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range);
+  Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
   void confirm_checkpoint() override;
   void handle_disk_state_change() override;

@@ -77,9 +77,7 @@ class Store {
 
   // Returns the parts of range that hold data, in order, from the same checkpoints as
   // read_blocks().
-  virtual Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) {
-    co_return std::vector{range};
-  }
+  virtual Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) = 0;
 
   // Makes batch durable and returns the new root, which the caller commits to the mailbox. Until
   // confirm_checkpoint(), the next owner may open either root, and after the previous root it
@@ -113,7 +111,5 @@ struct StoreEnvironment {
   // reuse space that it has just collected. No confirm_checkpoint() follows.
   std::move_only_function<Task<>(std::string root)> commit_root;
 };
-
-std::unique_ptr<Store> create_store(StoreEnvironment environment);
 
 }  // namespace pairstore

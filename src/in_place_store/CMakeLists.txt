@@ -1,1 +1,0 @@
-pairstore_add_library(in_place_store pairstore_store)

@@ -1,1 +1,0 @@
-pairstore_add_library(store_factory pairstore_in_place_store)
