@@ -1,1 +1,1 @@
-pairstore_add_library(admin pairstore_ha)
+pairstore_add_library(admin pairstore_ha pairstore_log_store pairstore_shelf)

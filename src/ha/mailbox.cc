@@ -8,10 +8,7 @@ namespace pairstore {
 namespace {
 
 proto::Reservation assign_next_epoch(proto::Reservation reservation, const ShelfClients& shelves) {
-  Epoch highest_epoch = 0;
-  for (const auto& shelf : shelves)
-    highest_epoch = std::max(highest_epoch, shelf->get_highest_epoch());
-  reservation.set_epoch(highest_epoch + 1);
+  reservation.set_epoch(get_next_epoch(shelves));
   return reservation;
 }
 

@@ -162,6 +162,14 @@ void ShelfClient::complete_failed_requests() {
   }
 }
 
+Epoch get_next_epoch(const ShelfClients& shelves) {
+  Epoch highest_epoch = 0;
+  for (const auto& shelf : shelves) {
+    highest_epoch = std::max(highest_epoch, shelf->get_highest_epoch());
+  }
+  return highest_epoch + 1;
+}
+
 ShelfClients connect_to_shelves(Runtime& runtime, const PoolLocator& pool,
                                 const std::optional<Logger>& logger) {
   ShelfClients shelves;

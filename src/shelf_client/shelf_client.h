@@ -91,6 +91,9 @@ class ShelfClient {
 
 using ShelfClients = std::array<std::unique_ptr<ShelfClient>, kShelfCount>;
 
+// Returns an epoch higher than any that the clients have seen.
+Epoch get_next_epoch(const ShelfClients& shelves);
+
 ShelfClients connect_to_shelves(Runtime& runtime, const PoolLocator& pool,
                                 const std::optional<Logger>& logger);
 

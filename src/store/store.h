@@ -106,6 +106,8 @@ struct StoreEnvironment {
   // Commits a root with the same contents as the last confirmed one, so that write_checkpoint() can
   // reuse space that it has just collected. No confirm_checkpoint() follows.
   std::move_only_function<Task<>(std::string root)> commit_root;
+  // The store neither repairs, rebuilds nor scrubs, and the caller writes no checkpoint.
+  bool is_read_only = false;
 };
 
 std::unique_ptr<Store> create_store(StoreEnvironment environment);

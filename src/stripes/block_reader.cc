@@ -87,13 +87,14 @@ bool BlockReader::Run::fill_from_rows(RowBuffer& rows) {
   return true;
 }
 
-BlockReader::BlockReader(Clock& clock, const SegmentTable& table)
-    : clock_(clock),
+BlockReader::BlockReader(const StoreEnvironment& environment, const SegmentTable& table)
+    : clock_(environment.runtime),
+      is_read_only_(environment.is_read_only),
       table_(table),
-      deferral_timer_(clock.create_timer([this] {
+      deferral_timer_(clock_.create_timer([this] {
         for (Callback<>& call : std::exchange(deferred_calls_, {})) call();
       })),
-      hedge_timer_(clock.create_timer([this] { hedge_lagging_runs(); })) {}
+      hedge_timer_(clock_.create_timer([this] { hedge_lagging_runs(); })) {}
 
 void BlockReader::read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) {
   const Result<LocatedReads> located = locate_reads(reads, table_);
@@ -220,7 +221,7 @@ Task<> BlockReader::reconstruct_run(uint64_t run_id, Run& run) {
 
 void BlockReader::repair_run(const Run& run, RowBuffer& rows) {
   Disk& disk = *run.segment->disks[run.column];
-  if (run.segment->is_deleted || !disk.is_usable() ||
+  if (is_read_only_ || run.segment->is_deleted || !disk.is_usable() ||
       pending_repair_count_ == kMaxPendingRepairCount) {
     return;
   }

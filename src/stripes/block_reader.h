@@ -11,7 +11,7 @@ namespace pairstore::stripes {
 // lagging disk. The public methods have the contracts of those of SegmentArray.
 class BlockReader {
  public:
-  BlockReader(Clock& clock, const SegmentTable& table);
+  BlockReader(const StoreEnvironment& environment, const SegmentTable& table);
 
   void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete);
   Task<Result<StripeSummary>> read_stripe_summary(SegmentPointer segment, uint32_t offset);
@@ -60,6 +60,7 @@ class BlockReader {
   void defer_call(Callback<> call);
 
   Clock& clock_;
+  bool is_read_only_;
   const SegmentTable& table_;
   uint64_t next_run_id_ = 0;
   std::map<uint64_t, Run> runs_;

@@ -62,7 +62,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
         disks_(environment, [this] { handle_disk_change(); }),
         table_(disks_),
         writer_(environment.runtime, disks_),
-        reader_(environment.runtime, table_),
+        reader_(environment, table_),
         rebuilder_(environment, table_),
         scrubber_(environment, table_) {}
 
@@ -105,6 +105,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
   void finish_restore() override {
+    if (environment_.is_read_only) return;
     rebuilder_.start_task();
     scrubber_.start_task();
     is_restored_ = true;

@@ -27,9 +27,9 @@ size_t StripeBuffer::append_blocks(std::span<const BlockAppend> blocks,
   for (uint32_t top_cell = first_cell; top_cell < first_cell + width; ++top_cell) {
     size_t offset = get_cell_offset(top_cell % width, top_cell / width);
     for (uint32_t cell = top_cell; cell < end_cell; cell += width, offset += kBlockSize, ++block) {
-      const MutableByteSpan copy(&cells_[offset], kBlockSize);
-      std::memcpy(copy.data(), block->data, copy.size());
-      const uint32_t checksum = compute_crc32c(copy);
+      // The checksum comes first: it loads a block that is not cached faster than the copy does.
+      const uint32_t checksum = compute_crc32c({block->data, kBlockSize});
+      std::memcpy(&cells_[offset], block->data, kBlockSize);
       header_.entries[cell - 1] = {block->tag, checksum};
       pointers.push_back({stripe_address + cell, checksum});
     }
