@@ -7,10 +7,13 @@
 #include <map>
 #include <variant>
 
+#include "base/logger.h"
 #include "protocol/handshake.h"
 
 namespace pairstore {
 namespace {
+
+constexpr Duration kRefusalLogInterval = std::chrono::seconds(10);
 
 // An unauthenticated peer can choose neither an arbitrary code nor control characters for a log.
 Error decode_error_frame(ByteSpan body, bool is_authenticated) {
@@ -212,7 +215,10 @@ class AuthenticatingListener final : public Listener {
     }
     const uint64_t id = next_connection_id_++;
     auto connection = std::make_unique<FramedConnection>(runtime_, std::move(stream), endpoint_);
-    connection->set_callbacks({.on_close = [this, id](const Error&) { connections_.erase(id); }});
+    connection->set_callbacks({.on_close = [this, id](const Error& error) {
+      log_refusal(error);
+      connections_.erase(id);
+    }});
     connection->start_as_server([this, id, on_accept = on_accept_](Service service) {
       auto authenticated_connection = std::move(connections_.extract(id).mapped());
       (*on_accept)(service, std::move(authenticated_connection));
@@ -220,8 +226,18 @@ class AuthenticatingListener final : public Listener {
     connections_.emplace(id, std::move(connection));
   }
 
+  // At a limited rate, because misconfigured clients retry.
+  void log_refusal(const Error& error) {
+    if (error.is_retryable() || runtime_.get_time() < next_log_time_) return;
+    next_log_time_ = runtime_.get_time() + kRefusalLogInterval;
+    Logger(endpoint_.node_name)
+        .log_warning("refused a connection on {}: {}", endpoint_.address.to_string(),
+                     error.message);
+  }
+
   Runtime& runtime_;
   Endpoint endpoint_;
+  TimePoint next_log_time_ = TimePoint::min();
   std::shared_ptr<AcceptCallback> on_accept_;  // Shared, because it may destroy this object.
   std::map<uint64_t, std::unique_ptr<FramedConnection>> connections_;
   uint64_t next_connection_id_ = 0;

@@ -40,7 +40,8 @@ void ShelfConnections::handle_frame(uint64_t connection_id, FrameType type, Byte
   }
   size_t reserved_bytes = payload.size();
   if (header->opcode == ShelfOpcode::kRead) reserved_bytes += header->length;
-  if (header->opcode == ShelfOpcode::kInspect || header->opcode == ShelfOpcode::kReserve) {
+  if (header->opcode == ShelfOpcode::kInspect || header->opcode == ShelfOpcode::kReserve ||
+      header->opcode == ShelfOpcode::kInstallDisk) {
     reserved_bytes += kMaxMailboxRecordSize;
   }
   Entry& entry = entries_.at(connection_id);

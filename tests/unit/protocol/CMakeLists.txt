@@ -1,0 +1,1 @@
+pairstore_add_test(protocol pairstore_protocol pairstore_uring)

@@ -1,0 +1,1 @@
+pairstore_add_test(shelf pairstore_shelf pairstore_uring)
