@@ -17,7 +17,7 @@ struct LocatedRead {
   uint32_t row;
   const BlockRead* read;
 };
-using LocatedReads = absl::InlinedVector<LocatedRead, 8>;
+using LocatedReads = std::vector<LocatedRead>;
 
 // Returns the reads in the order of their positions in the columns.
 Result<LocatedReads> locate_reads(std::span<const BlockRead> reads, const SegmentTable& table) {
@@ -105,7 +105,7 @@ void BlockReader::read_blocks(std::span<const BlockRead> reads, Callback<Status>
     return;
   }
   const auto request = std::make_shared<Request>(Request{std::move(on_complete)});
-  for (const auto* next = located->begin(); next != located->end();) {
+  for (auto next = located->begin(); next != located->end();) {
     Run run{request, table_.get_segment(next->segment_id), next->column, next->row};
     for (; next != located->end() && next->segment_id == run.segment->id &&
            next->column == run.column && next->row == run.get_end_row() &&
