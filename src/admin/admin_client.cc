@@ -3,6 +3,7 @@
 #include "config/units.h"
 #include "io/condition.h"
 #include "protocol/endpoints.h"
+#include "shelf_client/shelf_client.h"
 
 namespace pairstore {
 namespace {
@@ -46,6 +47,24 @@ Task<Result<proto::AdminReply>> send_admin_request(Runtime& runtime, PoolLocator
   });
   connection->send_message(FrameType::kAdminRequest, request);
   co_await finished.wait(timeout);
+  co_return result;
+}
+
+Task<Result<proto::ShelfState>> send_shelf_request(Runtime& runtime, PoolLocator pool,
+                                                   size_t shelf_index, ShelfRequest request) {
+  Result<proto::ShelfState> result;
+  Condition finished(runtime);
+  ShelfClient shelf(runtime, pool, shelf_index, std::nullopt);
+  shelf.send_request(request, {}, [&](const Result<ByteSpan>& reply) {
+    if (const auto state = reply ? parse_message<proto::ShelfState>(*reply) : std::nullopt) {
+      result = *state;
+    } else {
+      result = make_error(ErrorCode::kUnavailable, "{}: {}; check that the shelf is running",
+                          shelf.get_name(), reply ? "malformed reply" : reply.error().message);
+    }
+    finished.notify_all();
+  });
+  co_await finished.wait();
   co_return result;
 }
 

@@ -4,6 +4,8 @@
 #include "config/cluster_config.h"
 #include "io/runtime.h"
 #include "protocol/admin.pb.h"
+#include "protocol/shelf.pb.h"
+#include "protocol/shelf_protocol.h"
 
 namespace pairstore {
 
@@ -12,5 +14,9 @@ namespace pairstore {
 Task<Result<proto::AdminReply>> send_admin_request(Runtime& runtime, PoolLocator pool,
                                                    size_t controller_index,
                                                    proto::AdminRequest request, Duration timeout);
+
+// The same for a request to a shelf that needs no reservation and is answered with its state.
+Task<Result<proto::ShelfState>> send_shelf_request(Runtime& runtime, PoolLocator pool,
+                                                   size_t shelf_index, ShelfRequest request);
 
 }  // namespace pairstore

@@ -6,8 +6,6 @@
 #include "config/topology.h"
 #include "config/units.h"
 #include "io/condition.h"
-#include "protocol/shelf.pb.h"
-#include "shelf_client/shelf_client.h"
 
 namespace pairstore {
 namespace {
@@ -44,30 +42,13 @@ Task<Result<proto::DataDiskStatus>> fetch_disk_status(Runtime& runtime, DiskLoca
                        get_data_disk_name(disk.pool, disk.address), disk.pool.get_pool().name);
 }
 
-Task<Result<proto::ShelfState>> send_to_shelf(Runtime& runtime, PoolLocator pool,
-                                              size_t shelf_index, ShelfRequest request) {
-  Result<proto::ShelfState> result;
-  Condition finished(runtime);
-  ShelfClient shelf(runtime, pool, shelf_index, std::nullopt);
-  shelf.send_request(request, {}, [&](const Result<ByteSpan>& reply) {
-    if (const auto state = reply ? parse_message<proto::ShelfState>(*reply) : std::nullopt) {
-      result = *state;
-    } else {
-      result = make_error(ErrorCode::kUnavailable, "{}: {}; check that the shelf is running",
-                          shelf.get_name(), reply ? "malformed reply" : reply.error().message);
-    }
-    finished.notify_all();
-  });
-  co_await finished.wait();
-  co_return result;
-}
-
 Task<Status> install_disk(Runtime& runtime, DiskLocator disk) {
   const std::string name = get_data_disk_name(disk.pool, disk.address);
   const ShelfRequest request{
       .disk_index = static_cast<uint16_t>(kFirstDataDiskIndex + disk.address.slot_index),
       .opcode = ShelfOpcode::kInstallDisk};
-  const auto state = co_await send_to_shelf(runtime, disk.pool, disk.address.shelf_index, request);
+  const auto state =
+      co_await send_shelf_request(runtime, disk.pool, disk.address.shelf_index, request);
   if (!state) co_return forward_error(state);
   if (request.disk_index >= state->disks_size()) {
     co_return make_error(ErrorCode::kProtocolError, "the shelf's reply lacks disk {}", name);
@@ -93,7 +74,7 @@ Task<Result<std::vector<DiskAddress>>> list_empty_slots(Runtime& runtime, PoolLo
                                                         uint16_t shelf_index) {
   const PoolConfig& config = pool.get_pool();
   const ShelfRequest request{.opcode = ShelfOpcode::kInspect};
-  const auto state = co_await send_to_shelf(runtime, pool, shelf_index, request);
+  const auto state = co_await send_shelf_request(runtime, pool, shelf_index, request);
   if (!state) co_return forward_error(state);
   std::vector<DiskAddress> slots;
   for (size_t slot_index = 0; slot_index < config.data_disks_per_shelf; ++slot_index) {

@@ -147,7 +147,10 @@ Task<Result<Defects>> check_pool(Runtime& runtime, PoolLocator pool) {
   }
   std::vector<std::unique_ptr<ShelfServer>> local_shelves;
   for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
-    // Fails for a shelf that is running or is on another machine.
+    const ShelfRequest inspection{.opcode = ShelfOpcode::kInspect};
+    const auto state = co_await send_shelf_request(runtime, pool, shelf_index, inspection);
+    if (state) continue;
+    // This fails for a shelf on another machine, whose disks are then reported as missing.
     if (auto server = start_shelf_server(runtime, pool, shelf_index)) {
       local_shelves.push_back(std::move(*server));
     }

@@ -1,3 +1,5 @@
+#include <spdlog/spdlog.h>
+
 #include "admin/pool_check.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -26,6 +28,7 @@ Task<Status> report_defects(Runtime& runtime, PoolLocator pool) {
 
 Task<Status> run_check(std::shared_ptr<std::string> pool_name, Runtime& runtime,
                        const ClusterConfig& config) {
+  spdlog::set_level(spdlog::level::off);  // Of the store and the local shelves.
   std::vector<PoolLocator> pools = list_pools(config);
   if (!pool_name->empty()) {
     const Result<PoolLocator> pool = find_pool(config, *pool_name);
