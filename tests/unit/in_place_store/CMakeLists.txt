@@ -1,0 +1,1 @@
+pairstore_add_test(in_place_store pairstore_in_place_store pairstore_store_support)

@@ -1,0 +1,1 @@
+pairstore_add_test(stripes pairstore_stripes pairstore_store_support)
