@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "io/file_system.h"
+#include "simulation/runtime/event_loop.h"
+#include "simulation/runtime/simulated_file.h"
+
+namespace pairstore::simulation {
+
+struct DiskConditions {
+  // Drawn per operation, so concurrent operations complete in any order.
+  DurationRange latency{std::chrono::microseconds(50), std::chrono::microseconds(200)};
+  double read_failure_probability = 0;
+  // A failed write may have been applied, without being durable.
+  double write_failure_probability = 0;
+  // Also applies to durable writes. A failed sync loses unsynced writes of its file.
+  double sync_failure_probability = 0;
+  // Only files whose path contains this string fail.
+  std::string failing_path_substring;
+};
+
+using StorageSnapshot = std::map<std::string, FileSnapshot>;
+
+// The files of one machine. Directories are implicit.
+class Storage {
+ public:
+  using WriteObserver =
+      std::function<void(const std::string& path, uint64_t offset, ByteSpan data)>;
+
+  explicit Storage(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  DiskConditions& get_conditions() { return conditions_; }
+  // No DiskFile operation completes while the storage is stalled.
+  void set_stalled(bool is_stalled);
+  // observer is called when a DiskFile write changes its file.
+  void set_write_observer(WriteObserver observer) { write_observer_ = std::move(observer); }
+
+  [[nodiscard]] std::vector<std::string> list_paths() const;
+  // path must exist.
+  SimulatedFile& get_file(const std::string& path) { return *files_.at(path); }
+  StorageSnapshot take_snapshot();
+
+  // Like unlink and rename, these four do not affect handles that are already open.
+  void remove_file(const std::string& path) { files_.erase(path); }
+  void remove_all_files() { files_.clear(); }
+  void restore_file(const std::string& path, const FileSnapshot& snapshot);
+  void restore_snapshot(const StorageSnapshot& snapshot);
+
+ private:
+  friend class Machine;
+  friend class Process;
+  class OpenFile;
+  class Mapping;
+
+  Result<std::unique_ptr<DiskFile>> open_disk_file(EventLoop& loop, const std::string& path,
+                                                   uint64_t size_if_created);
+  std::unique_ptr<MappedRegion> map_file(const std::string& path, uint64_t offset, size_t length);
+  void close_files(const EventLoop& loop);
+  void lose_unsynced_writes();
+  Status draw_status(const std::string& path, double failure_probability);
+
+  Scheduler& scheduler_;
+  DiskConditions conditions_;
+  bool is_stalled_ = false;
+  WriteObserver write_observer_;
+  std::map<std::string, std::shared_ptr<SimulatedFile>> files_;
+  std::vector<OpenFile*> open_files_;
+};
+
+}  // namespace pairstore::simulation

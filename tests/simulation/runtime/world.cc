@@ -1,0 +1,93 @@
+#include "simulation/runtime/world.h"
+
+#include <algorithm>
+
+namespace pairstore::simulation {
+
+Process::Process(World& world, Machine& machine, std::string name)
+    : world_(world), machine_(machine), name_(std::move(name)), loop_(world) {}
+
+void Process::kill() {
+  PAIRSTORE_CHECK(!loop_.is_in_callback());
+  world_.get_network().close_sockets(loop_, machine_.is_powered_on());
+  machine_.get_storage().close_files(loop_);
+  while (!objects_.empty()) objects_.pop_back();
+  loop_.discard_events();
+  resume();
+}
+
+std::unique_ptr<Timer> Process::create_timer(Callback<> on_expiry) {
+  return loop_.create_timer(std::move(on_expiry));
+}
+
+std::unique_ptr<Stream> Process::connect(const Address& address) {
+  return connect_on_plane(NetworkPlane::kMain, address);
+}
+
+std::unique_ptr<Stream> Process::connect_on_plane(NetworkPlane plane, const Address& address) {
+  return world_.get_network().connect(machine_, loop_, plane, address);
+}
+
+Result<std::unique_ptr<Listener>> Process::listen(const Address& address,
+                                                  Callback<std::unique_ptr<Stream>> on_accept) {
+  return world_.get_network().listen(machine_, loop_, address, std::move(on_accept));
+}
+
+Result<std::unique_ptr<DiskFile>> Process::open_disk_file(const std::string& path,
+                                                          uint64_t size_if_created) {
+  return machine_.get_storage().open_disk_file(loop_, path, size_if_created);
+}
+
+Result<std::unique_ptr<MappedRegion>> Process::map_file(const std::string& path, uint64_t offset,
+                                                        size_t length) {
+  return machine_.get_storage().map_file(path, offset, length);
+}
+
+uint64_t Process::generate_random() { return world_.get_random().draw_bits(); }
+
+uint64_t Process::get_boot_id() const { return machine_.get_boot_id(); }
+
+Machine::Machine(World& world, std::string name)
+    : world_(world),
+      name_(std::move(name)),
+      boot_id_(world.get_random().draw_bits()),
+      storage_(world) {}
+
+Process& Machine::add_process(std::string name) {
+  return processes_.emplace_back(world_, *this, std::move(name));
+}
+
+void Machine::power_off() {
+  is_powered_on_ = false;
+  world_.get_network().handle_power_change(*this);
+  for (Process& process : processes_) process.kill();
+  storage_.lose_unsynced_writes();
+  boot_id_ = world_.get_random().draw_bits();
+}
+
+void Machine::power_on() {
+  is_powered_on_ = true;
+  world_.get_network().handle_power_change(*this);
+}
+
+World::~World() {
+  for (Machine& machine : machines_) {
+    for (Process& process : machine.get_processes()) process.kill();
+  }
+}
+
+Machine& World::add_machine(std::string name) {
+  PAIRSTORE_CHECK(std::ranges::count(machines_, name, &Machine::get_name) == 0);
+  return machines_.emplace_back(*this, std::move(name));
+}
+
+Process* World::find_current_process() {
+  for (Machine& machine : machines_) {
+    for (Process& process : machine.get_processes()) {
+      if (process.get_event_loop().is_in_callback()) return &process;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace pairstore::simulation
