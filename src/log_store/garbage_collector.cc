@@ -89,7 +89,8 @@ Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) 
   // Every multiple of step starts a stripe, so the moves need not wait for each other's headers.
   const uint32_t step = log_.get_array().get_segment_state(segment_id).max_stripe_blocks;
   uint32_t offset = usage.collected_offset;
-  while (offset < usage.end_offset && should_continue(purpose) && !damaged_segment_ids_.contains(segment_id)) {
+  while (offset < usage.end_offset && should_continue(purpose) &&
+         !damaged_segment_ids_.contains(segment_id)) {
     const uint32_t end_offset = std::min(offset + step, usage.end_offset);
     const uint64_t block_count = end_offset - offset;
     const uint64_t max_live_blocks = std::min<uint64_t>(block_count, usage.live_blocks);
@@ -98,21 +99,26 @@ Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) 
       if (!moves_.empty()) co_await finish_oldest_move();
       continue;
     }
-    reclaimed_blocks_ += scale_to_new_segment(log_, usage, end_offset) - scale_to_new_segment(log_, usage, offset);
-    moves_.push_back({segment_id, end_offset, max_live_blocks, block_count * usage.live_blocks / usage.end_offset,
+    reclaimed_blocks_ +=
+        scale_to_new_segment(log_, usage, end_offset) - scale_to_new_segment(log_, usage, offset);
+    moves_.push_back({segment_id, end_offset, max_live_blocks,
+                      block_count * usage.live_blocks / usage.end_offset,
                       move_stripes(segment_id, offset, end_offset)});
     offset = end_offset;
   }
 }
 
-Task<Result<size_t>> GarbageCollector::move_stripes(SegmentId segment_id, uint32_t offset, uint32_t end_offset) {
+Task<Result<size_t>> GarbageCollector::move_stripes(SegmentId segment_id, uint32_t offset,
+                                                    uint32_t end_offset) {
   std::vector<TaggedBlock> blocks;
   while (offset < end_offset) {
-    const Result<StripeSummary> summary = co_await log_.get_array().read_stripe_summary(segment_id, offset);
+    const Result<StripeSummary> summary =
+        co_await log_.get_array().read_stripe_summary(segment_id, offset);
     if (!summary) {
       record_probe("store.segment_damaged");
       damaged_segment_ids_.insert(segment_id);
-      logger_.log_error("segment {} stays allocated until all its blocks are overwritten: {}", segment_id, summary.error().message);
+      logger_.log_error("segment {} stays allocated until all its blocks are overwritten: {}",
+                        segment_id, summary.error().message);
       co_return 0;
     }
     blocks.insert(blocks.end(), summary->blocks.begin(), summary->blocks.end());

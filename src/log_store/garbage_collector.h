@@ -47,7 +47,7 @@ class GarbageCollector {
   Task<> collect_segment(SegmentId segment_id, Purpose purpose);
   Task<> finish_oldest_move();
   // Returns the count of live blocks.
-Task<Result<size_t>> move_stripes(SegmentId segment_id, uint32_t offset, uint32_t end_offset);
+  Task<Result<size_t>> move_stripes(SegmentId segment_id, uint32_t offset, uint32_t end_offset);
 
   SegmentLog& log_;
   BlockMapWriter& writer_;
@@ -55,7 +55,7 @@ Task<Result<size_t>> move_stripes(SegmentId segment_id, uint32_t offset, uint32_
   absl::btree_set<SegmentId>& damaged_segment_ids_;
   const Logger& logger_;
 
-  std::deque<Move> moves_;   // Running, in the order of their stripes.
+  std::deque<Move> moves_;         // Running, in the order of their stripes.
   uint64_t moved_blocks_ = 0;      // For the current purpose.
   uint64_t reclaimed_blocks_ = 0;  // Free, but not writable in this transaction.
   bool is_out_of_space_ = false;

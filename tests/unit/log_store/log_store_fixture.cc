@@ -106,7 +106,7 @@ bool LogStoreFixture::try_commit_changes(const Changes& changes, uint64_t max_ev
   volumes_ = std::move(volumes);
   metadata_ = owned->metadata;
   before_confirmation_();
-store_->confirm_checkpoint();
+  store_->confirm_checkpoint();
   return true;
 }
 

@@ -55,7 +55,7 @@ class LogStoreFixture : public testing::Test {
   std::unique_ptr<LogStore> store_;
   std::string root_;
   size_t reclaim_count_ = 0;
-Callback<> before_confirmation_ = [] {};
+  Callback<> before_confirmation_ = [] {};
 
  private:
   using Volumes = std::map<VolumeId, std::map<uint64_t, uint64_t>>;  // Values by block index.

@@ -108,9 +108,9 @@ TEST_F(LogStoreCrashTest, CrashAtEveryEventOfACheckpointLeavesThePreviousOne) {
                         .written_blocks = choose_blocks(kRange, 128)};
   uint64_t event_count = 0;
   while (!try_commit_changes(changes, event_count++)) {
-// Damage to the committed checkpoint would persist until the next comparison.
-if (event_count % 32 == 0) expect_model_contents();
-}
+    // Damage to the committed checkpoint would persist until the next comparison.
+    if (event_count % 32 == 0) expect_model_contents();
+  }
   EXPECT_GT(event_count, 100);
   expect_consistent_store();
 }
