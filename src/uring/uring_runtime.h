@@ -9,7 +9,9 @@
 
 namespace pairstore {
 
-// The Linux Runtime. It may be created on one thread and run on another, but only one thread at a
+// The Linux Runtime: io_uring for disks and epoll for sockets (journal/0011-event-loop.md).
+//
+// It may be created on one thread and run on another, but only one thread at a
 // time may use it, except for stop() and post(). The run methods must not be called from a
 // callback.
 class UringRuntime : public Runtime {

@@ -11,7 +11,9 @@ namespace {
 
 TEST(BufferPoolTest, ReusesAlignedBuffers) {
   BufferPool pool;
-  const auto address = reinterpret_cast<uintptr_t>(pool.acquire_buffer(5000).get());
+  auto buffer = pool.acquire_buffer(5000);
+  const auto address = reinterpret_cast<uintptr_t>(buffer.get());
+  buffer.reset();
   EXPECT_EQ(address % kBlockSize, 0);
   EXPECT_EQ(reinterpret_cast<uintptr_t>(pool.acquire_buffer(8192).get()), address);
 }

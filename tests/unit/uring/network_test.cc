@@ -1,10 +1,22 @@
 #include <netinet/in.h>
-#include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 
 #include "unit/uring/runtime_fixture.h"
 #include "uring/socket.h"
+
+namespace {
+bool is_accept_failing = false;
+}  // namespace
+
+// Replaces the C library's function. Real descriptor exhaustion would also break UBSan, whose type
+// checks open a pipe.
+extern "C" int accept4(int fd, sockaddr* addr, socklen_t* addr_len, int flags) {
+  if (!is_accept_failing) return static_cast<int>(syscall(SYS_accept4, fd, addr, addr_len, flags));
+  errno = EMFILE;
+  return -1;
+}
 
 namespace pairstore {
 namespace {
@@ -207,12 +219,9 @@ TEST_F(NetworkTest, DescriptorExhaustionDelaysAcceptWithoutSpinning) {
   client_.attach_stream(runtime_->connect(port_.address));
   std::atomic<uint64_t> iteration_count = 0;
   runtime_->set_progress_counter(&iteration_count);
-  rlimit original_limit{};
-  getrlimit(RLIMIT_NOFILE, &original_limit);
-  const rlimit zero_limit{0, original_limit.rlim_max};
-  setrlimit(RLIMIT_NOFILE, &zero_limit);
+  is_accept_failing = true;
   run_for(milliseconds(100));
-  setrlimit(RLIMIT_NOFILE, &original_limit);
+  is_accept_failing = false;
   EXPECT_EQ(server_.stream, nullptr);
   EXPECT_LT(iteration_count, 50);
   EXPECT_TRUE(run_until([&] { return server_.stream != nullptr; }));
