@@ -18,6 +18,8 @@ set(PAIRSTORE_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,u
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
                     -fno-semantic-interposition)
+# clang reports a deprecated call inside the std::stable_sort of libstdc++ 12.
+add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 if(PAIRSTORE_TEST_HOOKS)
   add_compile_definitions(PAIRSTORE_TEST_HOOKS)
 endif()

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Runs the formatter and the linters. With C++ source files as arguments, clang-tidy checks only them.
+# Runs the formatter and the linters. Arguments are regular expressions that restrict clang-tidy to
+# the matching source files.
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 

@@ -66,7 +66,11 @@ const proto::PoolStatus& PoolView::get_best_reply() const {
 
 std::string PoolView::get_offline_reason() const {
   if (get_server_index()) return "";
-  if (!replies[0] && !replies[1]) return "both controllers are down";
+  if (!replies[0] && !replies[1]) {
+    return record.epoch() != 0
+               ? "both controllers are down"
+               : "both controllers are down, and no majority of shelves reports an owner";
+  }
   const size_t owner_index = get_owner_index(*this);
   return fmt::format("owner {}; {}", explain_not_serving(*this, owner_index),
                      explain_not_serving(*this, 1 - owner_index));

@@ -1,8 +1,6 @@
 #include "cli/bench_command.h"
 
 #include <fmt/format.h>
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
 
 #include <csignal>
 #include <fstream>
@@ -47,7 +45,6 @@ void handle_phase(LoadPhase phase, const BenchArguments& arguments) {
 
 Status run_bench(const ClusterConfig& cluster, const BenchArguments& arguments) {
   if (Status valid = validate_workload(arguments.workload); !valid) return valid;
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("bench"));  // The report is on stdout.
   const Result<LoadReport> report =
       run_load(cluster, arguments.workload, should_stop,
                [&arguments](LoadPhase phase) { handle_phase(phase, arguments); });

@@ -111,6 +111,7 @@ Option Command::add_option(const std::string& name, T& value, const std::string&
                        ->default_str(fmt::format("{}", value)));
   } else {
     CLI::Option* option = app_->add_option(name, value, description);
+    if (option->get_positional()) option->type_name("");
     return Option(value.empty() ? *option : *option->capture_default_str());
   }
 }

@@ -162,9 +162,11 @@ void print_report(const Json& report) {
   Table notes;
   for (const Json& pool : report["pools"]) {
     const bool is_online = pool["state"] == "online";
+    const bool has_record = pool["epoch"] != 0;
     pools.push_back(
-        {pool["name"], pool["state"], pool["home_owner"], pool["current_owner"],
-         pool["epoch"].dump(), pool["mirror_state"],
+        {pool["name"], pool["state"], pool["home_owner"],
+         has_record ? pool["current_owner"] : "unknown", has_record ? pool["epoch"].dump() : "-",
+         has_record ? pool["mirror_state"] : "unknown",
          pool["takeover_possible"].get<bool>() ? "possible" : "impossible",
          is_online ? format_usage(pool["journal_used_bytes"], pool["journal_size_bytes"]) : "-",
          is_online ? format_usage(pool["used_bytes"], pool["capacity_bytes"]) : "-"});

@@ -1,3 +1,6 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <array>
 
 #include "cli/attach_command.h"
@@ -14,5 +17,6 @@ int main(int argc, char** argv) {
       pairstore::add_daemon_commands,
   };
   pairstore::raise_descriptor_limit();
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("cli"));  // Only results go to stdout.
   return pairstore::run_command_line(kCommands, argc, argv);
 }
