@@ -50,10 +50,12 @@ class RelayServer {
  public:
   RelayServer(uint32_t port, std::optional<uint32_t> partner_port) {
     if (partner_port) {
-      partner_ = connect_to_server(*runtime_, *partner_port, [this](FrameType, ByteSpan) { send_ack(); });
+      partner_ =
+          connect_to_server(*runtime_, *partner_port, [this](FrameType, ByteSpan) { send_ack(); });
     }
-    listener_ = get_value_or_exit(listen_for_connections(
-        *runtime_, *runtime_, make_endpoint(port), std::bind_front(&RelayServer::accept_client, this)));
+    listener_ = get_value_or_exit(
+        listen_for_connections(*runtime_, *runtime_, make_endpoint(port),
+                               std::bind_front(&RelayServer::accept_client, this)));
     thread_ = std::jthread([this] { runtime_->run(); });
   }
 
@@ -65,8 +67,8 @@ class RelayServer {
  private:
   void accept_client(Service /*service*/, std::unique_ptr<Connection> connection) {
     client_ = std::move(connection);
-    client_->set_callbacks(
-        {.on_frame = std::bind_front(&RelayServer::handle_record, this), .on_close = exit_with_error});
+    client_->set_callbacks({.on_frame = std::bind_front(&RelayServer::handle_record, this),
+                            .on_close = exit_with_error});
   }
 
   void handle_record(FrameType type, ByteSpan record) {
