@@ -16,8 +16,8 @@ std::vector<uint16_t> ExtentAllocator::choose_disks(const DiskMask& preferred_di
     shelves[get_disk_address(disk_index).shelf_index].push_back(static_cast<uint16_t>(disk_index));
   }
   for (std::vector<uint16_t>& candidates : shelves) {
-    std::ranges::stable_sort(candidates, std::greater(), [&](uint16_t disk_index) {
-      return std::pair(preferred_disks[disk_index], disks_[disk_index].free_count);
+    std::ranges::sort(candidates, std::greater(), [&](uint16_t disk_index) {
+      return std::tuple(preferred_disks[disk_index], disks_[disk_index].free_count, -disk_index);
     });
   }
   std::vector<uint16_t> chosen;
