@@ -1,0 +1,35 @@
+import contextlib
+from typing import Iterator
+
+import pytest
+
+from faults.isolated_pair import HOST, MACHINES, IsolatedPair
+from faults.network import Network
+from faults.recorded_load import RecordedLoad
+from harness.cluster import Cluster
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "settings(*lines): TOML lines for the cluster file")
+    config.addinivalue_line("markers", "load(**options): bench options of the load fixture")
+
+
+@pytest.fixture
+def pair(request: pytest.FixtureRequest, unstarted_cluster: Cluster) -> Iterator[IsolatedPair]:
+    """A redundant pair. Without a settings marker, pools return home only on request."""
+    marker = request.node.get_closest_marker("settings")
+    settings = list(marker.args) if marker else ["giveback.automatic = false"]
+    with contextlib.closing(Network(MACHINES)) as network, unstarted_cluster:
+        isolated_pair = IsolatedPair(unstarted_cluster, network, settings)
+        isolated_pair.return_pools_home()
+        yield isolated_pair
+
+
+@pytest.fixture
+def load(request: pytest.FixtureRequest, pair: IsolatedPair) -> Iterator[RecordedLoad]:
+    """Recorded load on hot blocks, and verified load on cold blocks that only the store holds."""
+    marker = request.node.get_closest_marker("load")
+    with RecordedLoad(pair.get_view(HOST), **(marker.kwargs if marker else {})) as recorded_load:
+        recorded_load.add_background_load(size="16M", hosts=2, rate=500, read_fraction=0.5)
+        recorded_load.wait_for_writes()
+        yield recorded_load

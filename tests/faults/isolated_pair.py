@@ -1,0 +1,112 @@
+"""One pair with each node in its own network namespace."""
+
+import secrets
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from faults.network import Network, Subnet
+from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS, Cluster, JsonObject
+from harness.waiting import wait_until
+
+# Faults are applied to OWNER, and get_pool() returns its home pool.
+OWNER, PARTNER = CONTROLLERS
+OWNER_WATCHDOG = WATCHDOGS[0]
+HOST, OTHER_HOST, OPERATOR = "host", "other-host", "operator"
+MACHINES = (*CONTROLLERS, *SHELVES, HOST, OTHER_HOST, OPERATOR)
+
+
+def format_cluster_file(network: Network, settings: list[str]) -> str:
+    def format_node(table: str, name: str) -> list[str]:
+        return [f"[[pairs.{table}]]", f'name = "{name}"', f'directory = "{name}"',
+                f'address = "{network.get_address(name)}:7000"']
+
+    lines = ["version = 1", 'secret_file = "secret"', *settings,
+             "[[pairs]]", 'name = "pair0"', 'journal_size = "64M"']
+    for name in CONTROLLERS:
+        lines += format_node("controllers", name)
+        lines += [f'link_address = "{network.get_address(name, Subnet.LINK)}:7100"',
+                  "[[pairs.pools]]", f'name = "{name}-pool0"', f'home_owner = "{name}"',
+                  'capacity = "512M"']
+    for name in SHELVES:
+        lines += format_node("shelves", name)
+    return "\n".join(lines)
+
+
+class IsolatedPair:
+    """Operator commands run through self.cluster, on a machine that no test cuts off."""
+
+    def __init__(self, cluster: Cluster, network: Network, settings: list[str]) -> None:
+        self.network = network
+        self.cluster = cluster.with_prefix(network.machines[OPERATOR].command_prefix)
+        secret_path = cluster.directory / "secret"
+        secret_path.touch(mode=0o600)
+        secret_path.write_text(secrets.token_hex())
+        cluster.config_path.write_text(format_cluster_file(network, settings))
+
+    def get_view(self, machine: str) -> Cluster:
+        """Return a Cluster whose commands run on machine."""
+        return self.cluster.with_prefix(self.network.machines[machine].command_prefix)
+
+    def get_journal_path(self, controller: str) -> Path:
+        return self.cluster.directory / controller / "journal"
+
+    def get_pool(self) -> JsonObject:
+        return self.cluster.get_pools(OWNER)[0]
+
+    def start_nodes(self, *nodes: str) -> None:
+        """Start those of nodes that are not running, concurrently."""
+        def start_node(node: str) -> None:
+            self.get_view(node.removesuffix("-watchdog")).run_dev("start", node)
+
+        with ThreadPoolExecutor(len(nodes)) as executor:
+            list(executor.map(start_node, nodes))
+
+    def kill_nodes(self, *nodes: str) -> None:
+        self.cluster.run_dev("kill", *nodes)
+
+    def pause_nodes(self, *nodes: str) -> None:
+        self.cluster.run_dev("pause", *nodes)
+
+    def resume_nodes(self, *nodes: str) -> None:
+        self.cluster.run_dev("resume", *nodes)
+
+    def kill_both_controllers(self) -> None:
+        """Freeze both first, so that neither reacts to the other's death."""
+        self.pause_nodes(*CONTROLLERS)
+        self.kill_nodes(*CONTROLLERS)
+
+    def cut_link(self) -> None:
+        self.network.partition([OWNER], [PARTNER], Subnet.LINK)
+
+    def throttle_shelves(self, bytes_per_second: str) -> None:
+        """Limit the writes to each shelf's data disks. "0" removes the limit."""
+        self.cluster.run_dev("throttle", *SHELVES, "--rate", bytes_per_second)
+
+    def wait_for_owner(self, controller: str) -> None:
+        self.cluster.wait_for_pools(OWNER, state="online", current_owner=controller)
+
+    def wait_for_shelf(self, shelf: str, state: str) -> None:
+        wait_until(lambda: self.cluster.get_node(shelf)["state"] == state, f"{shelf} is {state}")
+
+    def restore_redundancy(self) -> None:
+        """Heal the network, start every node, and wait until the pair can survive any failure."""
+        self.network.heal()
+        self.start_nodes(*SHELVES)
+        self.start_nodes(*CONTROLLERS)
+        self.start_nodes(*WATCHDOGS)
+        wait_until(self._is_redundant, "the pair is fully redundant")
+
+    def return_pools_home(self) -> None:
+        self.restore_redundancy()
+        for controller in CONTROLLERS:
+            self.cluster.run("giveback", controller)
+        self.wait_for_owner(OWNER)
+
+    def _is_redundant(self) -> bool:
+        status = self.cluster.get_status()
+        return (all(node["state"] == node["link"] == node["watchdog"] == "up"
+                    for node in status["controllers"])
+                and all(shelf["state"] == "up" for shelf in status["shelves"])
+                and all(pool["state"] == "online" and pool["mirror_state"] == "in_sync"
+                        and pool["takeover_possible"] and not pool["handover_veto"]
+                        and pool["degraded_bytes"] == 0 for pool in status["pools"]))

@@ -1,0 +1,64 @@
+"""A controller returns with an old or empty journal."""
+
+import shutil
+from typing import Callable
+
+import pytest
+
+from faults.isolated_pair import OWNER, PARTNER, IsolatedPair
+from faults.recorded_load import RecordedLoad
+from harness.cluster import CONTROLLERS
+
+DamageJournal = Callable[[str], None]
+
+
+@pytest.fixture(params=["old", "empty"])
+def damage_journal(
+        request: pytest.FixtureRequest, pair: IsolatedPair, load: RecordedLoad) -> DamageJournal:
+    """A function that replaces a stopped controller's journal, which it keeps as journal.intact."""
+    for journal in map(pair.get_journal_path, CONTROLLERS):
+        shutil.copy(journal, journal.with_suffix(".old"))
+    load.wait_for_writes(count=2000)
+
+    def replace_journal(controller: str) -> None:
+        journal = pair.get_journal_path(controller)
+        journal.rename(journal.with_suffix(".intact"))
+        if request.param == "old":
+            journal.with_suffix(".old").rename(journal)
+
+    return replace_journal
+
+
+def test_returning_controller_catches_up_before_it_can_take_over(
+        pair: IsolatedPair, load: RecordedLoad, damage_journal: DamageJournal) -> None:
+    pair.kill_nodes(OWNER)
+    damage_journal(OWNER)
+    pair.restore_redundancy()
+    pair.kill_nodes(PARTNER)
+    load.verify()
+
+
+def test_pools_wait_for_the_only_intact_journal(
+        pair: IsolatedPair, load: RecordedLoad, damage_journal: DamageJournal) -> None:
+    pair.kill_both_controllers()
+    damage_journal(OWNER)
+    pair.start_nodes(OWNER)
+    load.assert_no_replies(OWNER)
+    assert all(pool["state"] == "offline" for pool in pair.cluster.get_pools())
+    pair.return_pools_home()
+    load.verify(is_service_promised=False)
+
+
+def test_pools_stay_offline_without_an_intact_journal(
+        pair: IsolatedPair, load: RecordedLoad, damage_journal: DamageJournal) -> None:
+    pair.kill_both_controllers()
+    for controller in CONTROLLERS:
+        damage_journal(controller)
+    pair.start_nodes(*CONTROLLERS)
+    load.assert_no_replies(OWNER)
+    assert all(pool["state"] == "offline" and pool["reason"] for pool in pair.cluster.get_pools())
+    pair.kill_nodes(PARTNER)
+    journal = pair.get_journal_path(PARTNER)
+    journal.with_suffix(".intact").replace(journal)
+    pair.restore_redundancy()
+    load.verify(is_service_promised=False)
