@@ -5,6 +5,7 @@
 
 #include "base/logger.h"
 #include "base/test_hooks.h"
+#include "config/topology.h"
 #include "watchdog/report_channel.h"
 
 namespace pairstore {
@@ -19,7 +20,7 @@ class PollingWatchdog final : public Watchdog {
       : runtime_(runtime),
         monitor_(monitor),
         settings_(options.cluster->settings),
-        logger_(pair.controllers[options.controller_index].name + "-watchdog"),
+        logger_(get_watchdog_name(pair.controllers[options.controller_index])),
         poll_timer_(runtime.create_timer([this] { check_controller(); })),
         last_poll_time_(runtime.get_time()) {
     report_.set_controller(pair.controllers[options.controller_index].name);

@@ -1,0 +1,1 @@
+pairstore_add_test(watchdog pairstore_watchdog pairstore_dev pairstore_simulated_runtime)
