@@ -1,0 +1,17 @@
+# libFuzzer needs clang and coverage instrumentation in every library.
+if(NOT PAIRSTORE_SANITIZERS MATCHES "fuzzer-no-link")
+  return()
+endif()
+
+add_library(fuzz_support OBJECT fuzz_cluster.cc fuzz_target.cc)
+target_include_directories(fuzz_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(fuzz_support PUBLIC pairstore_controller pairstore_dev pairstore_nbd
+                                          pairstore_shelf pairstore_simulated_runtime)
+target_link_options(fuzz_support PUBLIC -fsanitize=fuzzer)
+
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cc)
+foreach(source IN LISTS sources)
+  cmake_path(GET source STEM name)
+  add_executable(${name} ${source})
+  target_link_libraries(${name} PRIVATE fuzz_support)
+endforeach()
