@@ -164,6 +164,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     const Segment& segment = *table_.get_segment(segment_id);
     return {.capacity_blocks = segment.row_capacity * segment.data_column_count,
             .written_blocks = segment.appended_row_count * segment.data_column_count,
+            .max_stripe_blocks = segment.get_max_stripe_row_count() * segment.data_column_count,
             .needs_relocation = table_.needs_relocation(segment)};
   }
 

@@ -88,6 +88,7 @@ enum class SegmentWidth : uint8_t {
 struct SegmentState {
   uint32_t capacity_blocks = 0;
   uint32_t written_blocks = 0;
+  uint32_t max_stripe_blocks = 0;  // Each multiple of it below written_blocks starts a stripe.
   // Moving the live blocks to a new segment now would restore redundancy or capacity.
   bool needs_relocation = false;
 };
@@ -141,7 +142,7 @@ class SegmentArray : public DiskManager {
   // reads need not outlive the call. on_complete runs from the event loop, after the last access to
   // a destination. On failure, the contents of every destination are unspecified.
   virtual void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) = 0;
-  // offset is 0 or a next_offset below the segment's written_blocks.
+  // offset starts a stripe, and is below the segment's written_blocks.
   virtual Task<Result<StripeSummary>> read_stripe_summary(SegmentId segment_id,
                                                           uint32_t offset) = 0;
   // Reads every column of the segment without repairing it. Returns one line for each defect.

@@ -11,8 +11,9 @@ bool StripeBuffer::has_room_for_stripe(const Segment& segment) {
 void StripeBuffer::start_stripe(SegmentPointer segment) {
   segment_ = std::move(segment);
   header_ = {.first_row = segment_->appended_row_count};
-  row_capacity_ =
-      std::min(segment_->get_max_stripe_row_count(), segment_->row_capacity - header_.first_row);
+  const uint32_t max_row_count = segment_->get_max_stripe_row_count();
+  row_capacity_ = std::min(max_row_count - (header_.first_row % max_row_count),
+                           segment_->row_capacity - header_.first_row);
   cells_.resize(std::max(cells_.size(), get_cell_offset(segment_->column_count, 0)));
 }
 
