@@ -28,11 +28,14 @@ StripeScan::StripeScan(Clock& clock, const SegmentPointer& segment, uint32_t fir
   }
 }
 
-Task<> StripeScan::read_columns() {
+Task<> StripeScan::read_columns(bool includes_failed_disks) {
   while (true) {
-    const ColumnSet missing_columns = segment_.select_columns([this](size_t column) {
-      return segment_.disks[column]->is_in_service();
-    }) & ~rows_.get_loaded_columns() & ~rows_.get_unreadable_columns();
+    const ColumnSet readable_columns = segment_.select_columns([&](size_t column) {
+      const Disk& disk = *segment_.disks[column];
+      return includes_failed_disks ? disk.state.is_available : disk.is_in_service();
+    });
+    const ColumnSet missing_columns =
+        readable_columns & ~rows_.get_loaded_columns() & ~rows_.get_unreadable_columns();
     if (missing_columns.none()) co_return;
     rows_.start_reads(missing_columns);
     co_await rows_.wait_for_read(kTickInterval);
@@ -43,7 +46,16 @@ Task<> StripeScan::read_columns() {
 }
 
 Task<> StripeScan::verify_rows() {
-  co_await read_columns();
+  co_await read_columns(/*includes_failed_disks=*/false);
+  co_await correct_rows();
+  if (lost_row_count_ == 0) co_return;
+  co_await read_columns(/*includes_failed_disks=*/true);
+  co_await correct_rows();
+}
+
+Task<> StripeScan::correct_rows() {
+  end_row_ = rows_.get_first_row();
+  lost_row_count_ = 0;
   std::optional<StripeHeader> header;
   for (uint32_t stripe_end_row = end_row_; end_row_ < rows_.get_end_row(); ++end_row_) {
     if (end_row_ == stripe_end_row) {
@@ -59,7 +71,6 @@ Task<> StripeScan::verify_rows() {
     }
     if ((end_row_ + 1) % kRowsPerYield == 0) co_await yield_to_event_loop(clock_);
   }
-  corrected_columns_.resize(end_row_ - rows_.get_first_row());
 }
 
 bool StripeScan::correct_cell(size_t column, uint32_t row, CellVerifier is_correct) {
@@ -122,8 +133,9 @@ bool StripeScan::is_conclusive() const {
 }
 
 uint32_t StripeScan::count_corrected_cells(size_t column) const {
-  return static_cast<uint32_t>(std::ranges::count_if(
-      corrected_columns_, [column](ColumnSet columns) { return columns.test(column); }));
+  return static_cast<uint32_t>(
+      std::ranges::count_if(std::span(corrected_columns_).first(end_row_ - rows_.get_first_row()),
+                            [column](ColumnSet columns) { return columns.test(column); }));
 }
 
 Task<ColumnSet> StripeScan::repair_columns() {

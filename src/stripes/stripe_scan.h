@@ -27,7 +27,8 @@ class StripeScan {
   [[nodiscard]] uint32_t count_corrected_cells(size_t column) const;
 
  private:
-  Task<> read_columns();
+  Task<> read_columns(bool includes_failed_disks);
+  Task<> correct_rows();
   // Returns false if the data cell is neither correct nor reconstructible.
   bool correct_cell(size_t column, uint32_t row, CellVerifier is_correct);
   std::optional<StripeHeader> correct_header(uint32_t row);

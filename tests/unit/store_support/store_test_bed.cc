@@ -26,16 +26,4 @@ StoreEnvironment StoreTestBed::make_environment() {
           .request_checkpoint = [this] { is_checkpoint_requested_ = true; }};
 }
 
-bool StoreTestBed::run_until(const std::function<bool()>& is_done, Duration timeout) {
-  const TimePoint deadline = runtime_.get_time() + timeout;
-  while (!is_done()) {
-    if (!runtime_.run_next_timer(deadline)) return false;
-  }
-  return true;
-}
-
-void StoreTestBed::run_for(Duration duration) {
-  run_until([] { return false; }, duration);
-}
-
 }  // namespace pairstore

@@ -18,6 +18,12 @@ class RandomFaultTest : public SegmentArrayFixture,
                    std::chrono::milliseconds(100));
   }
 
+  [[nodiscard]] bool are_all_disks_online() const {
+    return std::ranges::all_of(array_->get_redundancy_status().disks(), [](const auto& disk) {
+      return disk.health() == proto::DISK_HEALTH_ONLINE;
+    });
+  }
+
   void restore_shelf(size_t shelf_index) {
     disks_.get_options().write_failure_probability = 0;
     disks_.set_shelf_frozen(shelf_index, false);
@@ -79,7 +85,9 @@ TEST_P(RandomFaultTest, FaultsOfOneShelfAtATimeLeaveNoDefect) {
     restore_shelf(shelf_index);
     commit_blocks(0);
     disks_.clear_lost_writes();
-    wait_for_rebuild();
+    // Stripes leave out a disk that still counts as stalled, so its fault is not over yet.
+    ASSERT_TRUE(bed_.run_until([this] { return are_all_disks_online(); }));
+    EXPECT_EQ(array_->get_degraded_bytes(), 0);
     commit_blocks(0);
     EXPECT_THAT(list_defects(), testing::IsEmpty()) << "round " << round;
   }

@@ -121,6 +121,15 @@ TEST_F(RebuildTest, FailedDiskStaysOutOfServiceUntilItIsReplaced) {
   EXPECT_THAT(list_defects(), IsEmpty());
 }
 
+TEST_F(RebuildTest, RebuildReadsAFailedDiskAsALastResort) {
+  commit_blocks(300);
+  ASSERT_TRUE(array_->fail_disk({1, 0}));
+  replace_shelf(0);
+  ASSERT_TRUE(bed_.run_until([this] { return !array_->get_redundancy_status().has_rebuild(); }));
+  disks_.replace_disk({1, 0});
+  expect_all_blocks_readable();
+}
+
 TEST_F(RebuildTest, FailingAnUnknownOrIndispensableDiskIsRefused) {
   commit_blocks(300);
   EXPECT_EQ(array_->fail_disk({0, 2}).error().code, ErrorCode::kNotFound);

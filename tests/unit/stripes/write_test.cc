@@ -43,6 +43,8 @@ TEST_F(StripeWriteTest, SummariesListEveryBlockWithItsTag) {
   for (uint32_t offset = 0; offset < array_->get_segment_state(1).written_blocks;) {
     const Result<StripeSummary> summary = bed_.run_task(array_->read_stripe_summary(1, offset));
     ASSERT_TRUE(summary);
+    const uint32_t alignment = array_->get_segment_state(1).max_stripe_blocks;
+    EXPECT_EQ(offset / alignment, (summary->next_offset - 1) / alignment);
     for (const TaggedBlock& block : summary->blocks) listed[block.tag[0]] = block.pointer;
     offset = summary->next_offset;
   }
