@@ -77,11 +77,34 @@ TEST_F(RebuildTest, CrashOrSecondReplacementAtAnyEventLosesNothing) {
       commit_blocks(0);
       reopen_array();
     } else {
-      replace_shelf(0);
+      disks_.replace_disk({0, 1});
     }
     wait_for_rebuild();
     EXPECT_THAT(list_defects(), IsEmpty()) << "event_count " << event_count;
   }
+}
+
+TEST_F(RebuildTest, DiskThatIsReplacedBetweenTheSyncsOfOneStepIsRebuiltAgain) {
+  commit_blocks(20);
+  for (size_t round = 0; round < 20 && !HasFailure(); ++round) {
+    const uint64_t sync_count = disks_.get_counters().sync_count;
+    replace_shelf(0);
+    bed_.run_until([&] { return disks_.get_counters().sync_count == sync_count + 2; });
+    bed_.run_for(disks_.get_options().max_latency / 4);
+    disks_.replace_disk({0, 1});
+    wait_for_rebuild();
+    EXPECT_THAT(list_defects(), IsEmpty()) << "round " << round;
+  }
+}
+
+TEST_F(RebuildTest, DeletedSegmentIsNotWritten) {
+  commit_blocks(20);
+  replace_shelf(0);
+  bed_.run_until([this] { return disks_.get_counters().read_count > 0; });
+  const uint64_t write_count = disks_.get_counters().write_count;
+  delete_segment(1);
+  bed_.run_for(milliseconds(100));
+  EXPECT_EQ(disks_.get_counters().write_count, write_count);
 }
 
 TEST_F(RebuildTest, AppendsDuringTheRebuildOfTheirSegmentReachEveryColumn) {
