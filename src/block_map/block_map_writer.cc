@@ -87,14 +87,14 @@ Task<> BlockMapWriter::apply_volume_operations(std::span<const VolumeOperation> 
 
 void BlockMapWriter::apply_volume_operation(VolumeOperation operation) {
   if (const auto target = state_.family_ids.extract(operation.target_id)) {
-    record_probe("store_volume_deleted");
+    record_probe("store.volume_deleted");
     VolumeFamily& family = get_mutable_family(target.mapped());
     family.delete_volume(operation.target_id);
     update_cost_ += kLayerUpdateCost * family.get_layers().size();
   }
   const auto source = state_.family_ids.find(operation.source_id);
   if (source == state_.family_ids.end()) return;
-  record_probe("store_volume_copied");
+  record_probe("store.volume_copied");
   const FamilyId family_id = source->second;
   VolumeFamily& family = get_mutable_family(family_id);
   family.copy_volume(operation.target_id, operation.source_id);
@@ -111,7 +111,7 @@ Task<Status> BlockMapWriter::zero_ranges(std::span<const BlockRange> ranges) {
     if (rest->begin < rest->end) deferred_ranges[range.volume_id].push_back(*rest);
   }
   for (auto& [volume_id, intervals] : deferred_ranges) {
-    record_probe("store_zeroing_deferred");
+    record_probe("store.zeroing_deferred");
     get_mutable_family(state_.family_ids.at(volume_id))
         .defer_zeroing(volume_id, std::move(intervals));
   }
@@ -236,7 +236,7 @@ Task<Status> BlockMapWriter::run_sweeps(uint64_t max_used_blocks) {
 }
 
 Task<Status> BlockMapWriter::run_sweep_step(FamilyId family_id) {
-  record_probe("store_sweep_step");
+  record_probe("store.sweep_step");
   VolumeFamily& family = get_mutable_family(family_id);
   const KeyRange keys{ChunkId{family_id, family.get_sweep()->next_chunk}.get_key(),
                       ChunkId{family_id, kMaxChunkCount}.get_key()};
@@ -250,7 +250,7 @@ Task<Status> BlockMapWriter::run_sweep_step(FamilyId family_id) {
     co_await reserve_update_time();
   }
   if (scanned->size() < kEntriesPerScan) {
-    record_probe("store_sweep_finished");
+    record_probe("store.sweep_finished");
     family.finish_sweep();
   }
   co_return Status();

@@ -66,7 +66,7 @@ Task<Status> BlockMapWriter::copy_data(std::span<const TaggedBlock> blocks) {
   co_await slicer_.reserve_time(kBlockReadCost * blocks.size());
   const Result<Bytes> contents = co_await read_block_list(log_.get_array(), list_pointers(blocks));
   if (contents) {
-    record_probe("store_data_relocated");
+    record_probe("store.data_relocated");
     std::vector<BlockAppend> appends;
     appends.reserve(blocks.size());
     for (const TaggedBlock& block : blocks) {
@@ -75,7 +75,7 @@ Task<Status> BlockMapWriter::copy_data(std::span<const TaggedBlock> blocks) {
     co_return co_await append_data(LogStream::kRelocatedData, appends);
   }
   if (blocks.size() == 1) {
-    record_probe("store_unreadable_block_relocated");
+    record_probe("store.unreadable_block_relocated");
     locations_.put(make_pointer_entry(get_tag_key(blocks.front().tag), kUnreadableBlock));
     co_return Status();
   }
@@ -98,7 +98,7 @@ Task<Result<size_t>> BlockMapWriter::relocate_pages(std::span<const TaggedBlock>
   const Result<std::vector<bool>> is_live = co_await await_all(std::move(lookups));
   if (!is_live) co_return forward_error(is_live);
   const size_t live_count = std::ranges::count(*is_live, true);
-  if (live_count > 0) record_probe("store_pages_relocated");
+  if (live_count > 0) record_probe("store.pages_relocated");
   co_return live_count;
 }
 

@@ -135,7 +135,7 @@ void ChunkOwnership::move_to_merge_targets() {
   versions_.clear();
   for (const Version& version : previous) {
     const LayerId target_id = version.layer->merge_target_id;
-    if (version.mask != 0 && target_id != version.layer_id) record_probe("store_layers_merged");
+    if (version.mask != 0 && target_id != version.layer_id) record_probe("store.layers_merged");
     add_blocks({target_id, version.slot, version.mask});
   }
 }

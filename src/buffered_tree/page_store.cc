@@ -47,7 +47,7 @@ Task<Result<SharedPage>> PageStore::load_page(BlockPointer pointer, CachePriorit
 }
 
 void PageStore::start_read(BlockPointer pointer, CachePriority priority) {
-  record_probe("store_page_read");
+  record_probe("store.page_read");
   ++counters_.read_pages;
   auto page = std::make_shared<TreePage>();
   const BlockRead read{pointer, reinterpret_cast<std::byte*>(page.get())};

@@ -30,7 +30,7 @@ Task<Result<TreeRoot>> TreeUpdater::update_tree(TreeRoot root, EntrySpan updates
   const TreeEntry reference = make_pointer_entry({}, root.pointer);
   Result<Node> node = co_await update_subtree(reference, root.level, updates, relocations);
   while (node && node->children.size() == 1) {
-    record_probe("store_tree_level_removed");
+    record_probe("store.tree_level_removed");
     const Node parent = std::move(*node);
     node = co_await update_subtree(parent.children.front(), parent.level - 1, parent.entries, {});
   }
@@ -41,7 +41,7 @@ Task<Result<TreeRoot>> TreeUpdater::update_tree(TreeRoot root, EntrySpan updates
     if (!status) co_return forward_error(status);
     if (references.empty()) co_return TreeRoot();
     if (references.size() == 1) co_return TreeRoot{references.front().get_pointer(), node->level};
-    record_probe("store_tree_level_added");
+    record_probe("store.tree_level_added");
     node = Node{.level = node->level + 1, .children = std::move(references)};
   }
 }
@@ -111,7 +111,7 @@ Task<Status> TreeUpdater::flush_buffer(Node& node, EntrySpan relocations) {
   if (node.children.empty()) node.children.push_back({node.lower_bound});
   const std::vector<ChildWork> plan = plan_flush(node, relocations);
   if (std::ranges::none_of(plan, &ChildWork::is_selected)) co_return Status();
-  record_probe("store_tree_buffer_flushed");
+  record_probe("store.tree_buffer_flushed");
 
   std::vector<Task<Result<Node>>> tasks;
   EntryVector buffered_entries;
@@ -181,7 +181,7 @@ Task<Status> TreeUpdater::merge_underfull_children(std::vector<Child>& children,
 }
 
 Task<Status> TreeUpdater::merge_siblings(Child& left, Child& right, uint32_t level) {
-  record_probe("store_tree_pages_merged");
+  record_probe("store.tree_pages_merged");
   const std::array<Child*, 2> siblings{&left, &right};
   for (Child* sibling : siblings) {
     if (sibling->node) continue;
@@ -200,7 +200,7 @@ Task<Status> TreeUpdater::write_node(const Node& node, EntryVector& references) 
   const EntrySpan items = is_leaf ? node.entries : node.children;
   const size_t page_count =
       divide_rounding_up(items.size(), is_leaf ? shape_.max_leaf_entries : shape_.max_children);
-  if (page_count > 1) record_probe("store_tree_page_split");
+  if (page_count > 1) record_probe("store.tree_page_split");
   KeyRange range{.end = node.lower_bound};
   size_t written_slot_count = 0;
   for (size_t index = 1; index <= page_count; ++index) {

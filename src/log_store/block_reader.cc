@@ -47,7 +47,7 @@ Task<Status> BlockReader::fill_destination(const BlockMapState& map, BlockRange 
     if (pointer.address == 0) {
       std::memset(block, 0, kBlockSize);
     } else if (const auto* cached = cache_.find(pointer.address)) {
-      record_probe("store_read_cache_hit");
+      record_probe("store.read_cache_hit");
       std::memcpy(block, cached->data(), kBlockSize);
     } else {
       reads.push_back({pointer, block});

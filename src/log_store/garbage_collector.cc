@@ -5,10 +5,10 @@
 namespace pairstore {
 namespace {
 
-constexpr size_t kMaxConcurrentMoves = 4;
+constexpr size_t kMaxConcurrentMoves = 16;
 constexpr uint64_t kMaxRelocatedBlocks = 4096;
-// What a stripe counts against the limits besides its live blocks.
-constexpr uint64_t kStripeCostBlocks = 4;
+// What a move counts against the limits besides its live blocks.
+constexpr uint64_t kMoveCostBlocks = 4;
 
 // Returns the share of a new segment's capacity that the first `offset` blocks of a victim are.
 uint64_t scale_to_new_segment(const SegmentLog& log, const SegmentUsage& usage, uint64_t offset) {
@@ -36,8 +36,8 @@ Task<Status> GarbageCollector::collect_garbage() {
     if (!should_continue(purpose)) continue;
     const std::vector<SegmentId> victims = list_victims(purpose);
     for (size_t index = 0; index < victims.size() && should_continue(purpose); ++index) {
-      record_probe(purpose == Purpose::kFreeSpace ? "store_segment_collected"
-                                                  : "store_segment_relocated");
+      record_probe(purpose == Purpose::kFreeSpace ? "store.segment_collected"
+                                                  : "store.segment_relocated");
       co_await collect_segment(victims[index], purpose);
     }
     while (!moves_.empty()) co_await finish_oldest_move();
@@ -68,60 +68,75 @@ bool GarbageCollector::should_continue(Purpose purpose) const {
   if (purpose == Purpose::kRelocation) return moved_blocks_ < kMaxRelocatedBlocks;
   return moved_blocks_ < plan_.max_moved_blocks &&
          log_.get_writable_blocks() + reclaimed_blocks_ <
-             plan_.target_free_blocks + get_pending_blocks();
+             plan_.target_free_blocks + get_pending_blocks(&Move::expected_live_blocks);
 }
 
-uint64_t GarbageCollector::get_pending_blocks() const {
-  return moving_blocks_ + writer_.estimate_flush_pages(plan_.page_count) + plan_.blob_blocks;
+uint64_t GarbageCollector::get_pending_blocks(uint64_t Move::* move_size) const {
+  uint64_t block_count = writer_.estimate_flush_pages(plan_.page_count) + plan_.blob_blocks;
+  for (const Move& move : moves_) block_count += move.*move_size;
+  return block_count;
 }
 
 bool GarbageCollector::has_space_for(uint64_t block_count) const {
   const uint64_t capacity = log_.get_new_segment_capacity();
   // Two streams share these blocks, so their segment counts are rounded up separately.
   return log_.get_array().get_free_segment_count() * capacity >=
-         ((get_pending_blocks() + block_count) * 17 / 16) + capacity;
+         ((get_pending_blocks(&Move::max_live_blocks) + block_count) * 17 / 16) + capacity;
 }
 
 Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) {
   const SegmentUsage usage = log_.get_segments().at(segment_id);
+  // Every multiple of step starts a stripe, so the moves need not wait for each other's headers.
+  const uint32_t step = log_.get_array().get_segment_state(segment_id).max_stripe_blocks;
   uint32_t offset = usage.collected_offset;
-  while (offset < usage.end_offset && should_continue(purpose)) {
-    Result<StripeSummary> summary =
-        co_await log_.get_array().read_stripe_summary(segment_id, offset);
-    if (!summary) co_return record_damage(segment_id, summary.error());
-    const uint64_t block_count = std::min<uint64_t>(summary->blocks.size(), usage.live_blocks);
-    while (moves_.size() >= kMaxConcurrentMoves ||
-           (!moves_.empty() && !has_space_for(block_count))) {
-      co_await finish_oldest_move();
+  while (offset < usage.end_offset && should_continue(purpose) &&
+         !damaged_segment_ids_.contains(segment_id)) {
+    const uint32_t end_offset = std::min(offset + step, usage.end_offset);
+    const uint64_t block_count = end_offset - offset;
+    const uint64_t max_live_blocks = std::min<uint64_t>(block_count, usage.live_blocks);
+    if (moves_.size() == kMaxConcurrentMoves || !has_space_for(max_live_blocks)) {
+      is_out_of_space_ = moves_.empty();
+      if (!moves_.empty()) co_await finish_oldest_move();
+      continue;
     }
-    is_out_of_space_ = !has_space_for(block_count);
-    if (is_out_of_space_) co_return;
-
-    moving_blocks_ += block_count;
-    reclaimed_blocks_ += scale_to_new_segment(log_, usage, summary->next_offset) -
-                         scale_to_new_segment(log_, usage, offset);
-    offset = summary->next_offset;
-    log_.set_collected_offset(segment_id, offset);
-    moves_.push_back({block_count, writer_.relocate_blocks(std::move(summary->blocks))});
+    reclaimed_blocks_ +=
+        scale_to_new_segment(log_, usage, end_offset) - scale_to_new_segment(log_, usage, offset);
+    moves_.push_back({segment_id, end_offset, max_live_blocks,
+                      block_count * usage.live_blocks / usage.end_offset,
+                      move_stripes(segment_id, offset, end_offset)});
+    offset = end_offset;
   }
+}
+
+Task<Result<size_t>> GarbageCollector::move_stripes(SegmentId segment_id, uint32_t offset,
+                                                    uint32_t end_offset) {
+  std::vector<TaggedBlock> blocks;
+  while (offset < end_offset) {
+    const Result<StripeSummary> summary =
+        co_await log_.get_array().read_stripe_summary(segment_id, offset);
+    if (!summary) {
+      record_probe("store.segment_damaged");
+      damaged_segment_ids_.insert(segment_id);
+      logger_.log_error("segment {} stays allocated until all its blocks are overwritten: {}",
+                        segment_id, summary.error().message);
+      co_return 0;
+    }
+    blocks.insert(blocks.end(), summary->blocks.begin(), summary->blocks.end());
+    offset = summary->next_offset;
+  }
+  co_return co_await writer_.relocate_blocks(std::move(blocks));
 }
 
 Task<> GarbageCollector::finish_oldest_move() {
-  const Result<size_t> live_count = co_await moves_.front().task;
-  moving_blocks_ -= moves_.front().block_count;
-  moves_.pop_front();
-  if (live_count) {
-    moved_blocks_ += *live_count + kStripeCostBlocks;
-  } else {
+  const Move& move = moves_.front();
+  const Result<size_t> live_count = co_await move.task;
+  if (!live_count) {
     status_ = forward_error(live_count);
+  } else if (!damaged_segment_ids_.contains(move.segment_id)) {
+    moved_blocks_ += *live_count + kMoveCostBlocks;
+    log_.set_collected_offset(move.segment_id, move.end_offset);
   }
-}
-
-void GarbageCollector::record_damage(SegmentId segment_id, const Error& error) {
-  record_probe("store_segment_damaged");
-  damaged_segment_ids_.insert(segment_id);
-  logger_.log_error("segment {} stays allocated until all its blocks are overwritten: {}",
-                    segment_id, error.message);
+  moves_.pop_front();
 }
 
 }  // namespace pairstore

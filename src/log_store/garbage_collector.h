@@ -30,19 +30,24 @@ class GarbageCollector {
  private:
   enum class Purpose : uint8_t { kFreeSpace, kRelocation };
 
-  struct StripeMove {
-    uint64_t block_count;  // An upper bound of the live blocks.
+  // The collection of consecutive stripes that end at end_offset.
+  struct Move {
+    SegmentId segment_id;
+    uint32_t end_offset;
+    uint64_t max_live_blocks;
+    uint64_t expected_live_blocks;
     Task<Result<size_t>> task;
   };
 
   [[nodiscard]] std::vector<SegmentId> list_victims(Purpose purpose) const;
   [[nodiscard]] bool should_continue(Purpose purpose) const;
   // Returns an estimate of the blocks that the transaction has yet to append.
-  [[nodiscard]] uint64_t get_pending_blocks() const;
+  [[nodiscard]] uint64_t get_pending_blocks(uint64_t Move::* move_size) const;
   [[nodiscard]] bool has_space_for(uint64_t block_count) const;
   Task<> collect_segment(SegmentId segment_id, Purpose purpose);
   Task<> finish_oldest_move();
-  void record_damage(SegmentId segment_id, const Error& error);
+  // Returns the count of live blocks.
+  Task<Result<size_t>> move_stripes(SegmentId segment_id, uint32_t offset, uint32_t end_offset);
 
   SegmentLog& log_;
   BlockMapWriter& writer_;
@@ -50,8 +55,7 @@ class GarbageCollector {
   absl::btree_set<SegmentId>& damaged_segment_ids_;
   const Logger& logger_;
 
-  std::deque<StripeMove> moves_;   // Running, in the order of their stripes.
-  uint64_t moving_blocks_ = 0;     // The sum of block_count in moves_.
+  std::deque<Move> moves_;         // Running, in the order of their stripes.
   uint64_t moved_blocks_ = 0;      // For the current purpose.
   uint64_t reclaimed_blocks_ = 0;  // Free, but not writable in this transaction.
   bool is_out_of_space_ = false;

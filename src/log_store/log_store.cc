@@ -108,7 +108,7 @@ Task<> LogStore::wait_until_writable() {
 }
 
 Task<Result<uint64_t>> LogStore::reclaim_space(SpaceDemand demand) {
-  record_probe("store_reclaim_transaction");
+  record_probe("store.reclaim_transaction");
   const Result<Bytes> metadata = co_await read_metadata();
   if (!metadata) co_return forward_error(metadata);
   const CheckpointBatch empty_batch{.metadata = *metadata};
@@ -127,11 +127,11 @@ Task<Result<std::string>> LogStore::run_transaction(const CheckpointBatch& batch
   const Status flushed = co_await array_->flush();
   if (!flushed) checkpoint = make_error(ErrorCode::kUnavailable, "{}", flushed.error().message);
   if (checkpoint) {
-    record_probe("store_checkpoint_written");
+    record_probe("store.checkpoint_written");
     unconfirmed_ = std::move(*checkpoint);
     co_return encode_root(unconfirmed_->manifest, log_);
   }
-  record_probe("store_checkpoint_rolled_back");
+  record_probe("store.checkpoint_rolled_back");
   environment_.logger.log_warning("checkpoint rolled back: {}", checkpoint.error().message);
   pages_.roll_back();
   log_.roll_back();
@@ -197,7 +197,7 @@ void LogStore::set_confirmed(Checkpoint checkpoint) {
 Task<> LogStore::release_checkpoint(std::weak_ptr<const Checkpoint> previous,
                                     std::vector<SegmentId> removed_segment_ids) {
   while (!previous.expired()) {
-    record_probe("store_release_waited_for_read");
+    record_probe("store.release_waited_for_read");
     co_await release_condition_.wait();
   }
   co_await pages_.finish_transaction();

@@ -88,7 +88,7 @@ SegmentTable SegmentLog::remove_empty_segments() {
     if (is_empty && !is_open(segment_id)) removed.emplace(segment_id, usage);
   }
   for (const auto& [segment_id, usage] : removed) {
-    record_probe("store_segment_removed");
+    record_probe("store.segment_removed");
     segments_.erase(segment_id);
     removed_segment_ids_.push_back(segment_id);
   }
