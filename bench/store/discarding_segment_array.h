@@ -8,6 +8,16 @@
 
 namespace pairstore {
 
+// For the StoreEnvironment of a DiscardingSegmentArray.
+class UnusedDiskArray final : public DiskArray {
+ public:
+  DiskState get_disk_state(DiskAddress) const override { return {}; }
+  void read(DiskAddress, uint64_t, size_t, Callback<Result<ByteSpan>>) override {}
+  void write(DiskAddress, uint64_t, std::span<const ByteSpan>, Durability,
+             Callback<Status>) override {}
+  void sync(DiskAddress, Callback<Status>) override {}
+};
+
 // What survives a DiscardingSegmentArray.
 struct DiscardingDisks {
   using PageId = std::pair<BlockTag, uint32_t>;  // With the level.

@@ -10,7 +10,7 @@
 #include "buffered_tree/buffered_tree.h"
 #include "config/units.h"
 #include "discarding_segment_array.h"
-#include "file_disk_array.h"
+#include "store_driver.h"
 
 namespace pairstore {
 namespace {
@@ -75,7 +75,7 @@ class TreeDesign final : public MapDesign {
   uint64_t cache_bytes_;
   std::unique_ptr<UringRuntime> runtime_ = get_value_or_exit(UringRuntime::create());
   ClusterConfig cluster_ = StoreDriver::make_cluster_config(kTiB);
-  FileDiskArray unused_disks_;
+  UnusedDiskArray unused_disks_;
   StoreEnvironment environment_{*runtime_, unused_disks_, {&cluster_}, Logger("map")};
   DiscardingDisks disks_;
   DiscardingSegmentArray array_{environment_, disks_};
@@ -154,12 +154,13 @@ double get_cpu_microseconds() { return 1e6 * std::clock() / CLOCKS_PER_SEC; }
 
 void measure_design(std::string_view name, MapDesign&& map, uint64_t block_count) {
   FastRandom random(1);
-  Batch batch(StoreDriver::kBatchBlocks);
+  Batch batch(kGiB / kBlockSize);
   map.open_map();
   for (uint64_t first = 0; first < block_count; first += batch.size()) {
     std::iota(batch.begin(), batch.end(), first);
     map.commit_batch(batch);
   }
+  batch.resize(StoreDriver::kBatchBlocks);
   const uint64_t write_count = block_count * 8 / 100;
   const auto write_randomly = [&] {
     for (uint64_t count = 0; count < write_count; count += batch.size()) {

@@ -1,10 +1,11 @@
 // Measures how fast back-to-back checkpoints write random blocks to one pool in steady state.
 #include <CLI/CLI.hpp>
+#include <filesystem>
 
 #include "config/units.h"
-#include "file_disk_array.h"
 #include "in_place_store/in_place_store.h"
 #include "io/condition.h"
+#include "local_shelves.h"
 #include "log_store/log_store.h"
 
 namespace pairstore {
@@ -13,6 +14,7 @@ namespace {
 struct Options {
   std::string directory;
   std::string capacity = "2G";
+  uint16_t base_port = 18000;
   uint64_t fill_percent = 50;
   uint64_t overwrite_count = 4;
   bool is_skewed = false;
@@ -32,20 +34,16 @@ Task<> fill_file_range(DiskFile& file, uint64_t begin, uint64_t end, ByteSpan da
   get_value_or_exit(status);
 }
 
-// Writes all disks completely, with four sequential streams each. Returns bytes per second.
-double measure_disk_limit(UringRuntime& runtime, const FileDiskArray& disks) {
+// Writes the file completely, with 16 sequential streams. Returns bytes per second.
+double measure_sequential_writes(UringRuntime& runtime, DiskFile& file) {
   std::vector<uint64_t> words(256 * kKiB / sizeof(uint64_t));
   std::ranges::generate(words, std::bind_front(&FastRandom::generate_word, FastRandom(1)));
   const TimePoint start_time = std::chrono::steady_clock::now();
-  uint64_t total_bytes = 0;
+  const uint64_t total_bytes = file.get_size();
   std::vector<Task<>> tasks;
-  for (const auto& [address, file] : disks.get_files()) {
-    const uint64_t quarter = file->get_size() / 4;
-    for (uint64_t begin = 0; begin < file->get_size(); begin += quarter) {
-      tasks.push_back(
-          fill_file_range(*file, begin, begin + quarter, std::as_bytes(std::span(words))));
-    }
-    total_bytes += file->get_size();
+  for (uint64_t begin = 0; begin < total_bytes; begin += total_bytes / 16) {
+    tasks.push_back(
+        fill_file_range(file, begin, begin + (total_bytes / 16), std::as_bytes(std::span(words))));
   }
   for (Task<>& task : tasks) runtime.run_task(std::move(task));
   return static_cast<double>(total_bytes) /
@@ -59,7 +57,7 @@ Task<> verify_blocks(StoreDriver& driver, uint64_t first_block, uint64_t stride)
   }
 }
 
-void measure_drain(StoreDriver& driver, const FileDiskArray& disks, const Options& options) {
+void measure_drain(StoreDriver& driver, const LocalShelves& disks, const Options& options) {
   const uint64_t batches_per_overwrite =
       divide_rounding_up(driver.get_block_count(), StoreDriver::kBatchBlocks);
   for (uint64_t index = 0; index < options.overwrite_count * batches_per_overwrite; ++index) {
@@ -89,7 +87,15 @@ void measure_drain(StoreDriver& driver, const FileDiskArray& disks, const Option
       1e6 * to_seconds(iteration_times.get_percentile(99)), driver.get_extra_commit_count());
 }
 
-void run_benchmark(const Options& options) {
+double measure_disk_limit(UringRuntime& runtime, const std::string& path) {
+  const auto file = get_value_or_exit(runtime.open_disk_file(path, kGiB));
+  measure_sequential_writes(runtime, *file);  // Allocates the file.
+  const double bytes_per_second = measure_sequential_writes(runtime, *file);
+  std::filesystem::remove(path);
+  return bytes_per_second;
+}
+
+void run_benchmark(const Options& options, const std::filesystem::path& directory) {
   const uint64_t capacity_bytes = get_value_or_exit(parse_size(options.capacity));
   ClusterConfig cluster = StoreDriver::make_cluster_config(capacity_bytes);
   // Each store gets the disk size that it needs for the capacity.
@@ -99,9 +105,16 @@ void run_benchmark(const Options& options) {
           : ((capacity_bytes * 11 / 8) + std::min(capacity_bytes / 2, 128 * kMiB) + (4 * kMiB)) / 4,
       kMiB);
   const auto runtime = get_value_or_exit(UringRuntime::create());
-  FileDiskArray disks(*runtime, cluster.pairs[0].pools[0], options.directory);
-  measure_disk_limit(*runtime, disks);  // Allocates the files.
-  fmt::print("disk_limit_mib_per_second={:.0f} ", measure_disk_limit(*runtime, disks) / kMiB);
+  cluster.secret = std::to_string(runtime->generate_random());
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    const std::string name = fmt::format("shelf{}", index);
+    const auto port = static_cast<uint16_t>(options.base_port + index);
+    cluster.pairs[0].shelves[index] = {name, {"127.0.0.1", port}, directory / name};
+    std::filesystem::create_directories(directory / name);
+  }
+  fmt::print("disk_limit_mib_per_second={:.0f} ",
+             measure_disk_limit(*runtime, directory / "limit") / kMiB);
+  LocalShelves disks(*runtime, {.cluster = &cluster});
 
   StoreDriver::StoreFactory create_store = [](StoreEnvironment environment) {
     return std::make_unique<LogStore>(std::move(environment));
@@ -113,7 +126,7 @@ void run_benchmark(const Options& options) {
   driver.write_sequentially();
   measure_drain(driver, disks, options);
 
-  // FileDiskArray cannot cancel the hedged reads that are still outstanding.
+  // Hedged reads must complete before their store is destroyed.
   runtime->run_task(sleep_for(*runtime, std::chrono::milliseconds(500)));
   const uint64_t initial_reads = disks.get_read_count();
   const Duration open_time = driver.reopen_store();
@@ -138,11 +151,14 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
       ->required()
       ->check(CLI::ExistingDirectory);
   app.add_option("--capacity", options.capacity, "Usable capacity of the pool");
+  app.add_option("--base-port", options.base_port, "First of three loopback ports");
   app.add_option("--fill", options.fill_percent, "Percent of the capacity")
       ->check(CLI::Range(1, 95));
   app.add_option("--overwrites", options.overwrite_count, "Before the measurement");
   app.add_flag("--skewed", options.is_skewed, "1% of the blocks get 32% of the writes");
   app.add_flag("--in-place", options.is_in_place, "Use the in-place store");
   CLI11_PARSE(app, argc, argv);
-  pairstore::run_benchmark(options);
+  const std::string directory = fmt::format("{}/store_drain-{}", options.directory, getpid());
+  pairstore::run_benchmark(options, directory);
+  std::filesystem::remove_all(directory);
 }

@@ -5,8 +5,8 @@
 
 #include "config/units.h"
 #include "discarding_segment_array.h"
-#include "file_disk_array.h"
 #include "log_store/log_store.h"
+#include "store_driver.h"
 
 namespace pairstore {
 namespace {
@@ -110,7 +110,7 @@ void run_benchmark(const Options& options) {
     return std::make_unique<LogStore>(std::move(environment), TreeShape(), create_array);
   };
   const auto runtime = get_value_or_exit(UringRuntime::create());
-  FileDiskArray unused_disks;
+  UnusedDiskArray unused_disks;
   StoreDriver driver(*runtime, unused_disks, cluster, create_store, mapped_bytes / kBlockSize);
   driver.write_sequentially();
   measure_writes(driver, disks);
