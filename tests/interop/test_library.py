@@ -1,9 +1,9 @@
-"""libpairstore, through the program in examples/."""
+"""libpairstore, through the program in examples/ and library_test.cc."""
 
 import subprocess
 
 from harness.cluster import BUILD_DIRECTORY, COMMAND_TIMEOUT_SECONDS, Cluster
-from interop.tools import VOLUME
+from interop.tools import VOLUME, run_tool
 
 
 def start_example(cluster: Cluster, volume: str) -> "subprocess.Popen[str]":
@@ -37,3 +37,9 @@ def test_example_reports_errors(cluster: Cluster) -> None:
     secret_path = cluster.directory / "secret"
     secret_path.write_text(secret_path.read_text().strip()[::-1])
     assert "permission denied" in get_example_error(cluster, VOLUME)
+
+
+def test_library_api(cluster: Cluster) -> None:
+    cluster.create_volume(VOLUME)
+    environment = f"PAIRSTORE_CONFIG={cluster.config_path}"
+    assert "PASSED" in run_tool("env", environment, BUILD_DIRECTORY / "library_test")

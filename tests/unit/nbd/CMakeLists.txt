@@ -1,0 +1,1 @@
+pairstore_add_test(nbd pairstore_nbd pairstore_simulated_runtime)
