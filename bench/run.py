@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measure the takeover pause and the sustained write rate of a local pair.
 
-Each trial starts a fresh pair with the default settings. See docs/benchmarks.md.
+The pair is temporary and has the default settings. See docs/benchmarks.md.
 """
 
 import argparse
@@ -19,10 +19,10 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
-from harness.cluster import BUILD_DIRECTORY  # noqa: E402
+from harness.cluster import BUILD_DIRECTORY, Cluster  # noqa: E402
 from pause_scenarios import PAUSE_SCENARIOS  # noqa: E402
 from speed_scenarios import SPEED_SCENARIOS  # noqa: E402
-from testbed import Figures, Testbed, start_pair  # noqa: E402
+from testbed import Figures, Testbed, restore_pair, start_pair  # noqa: E402
 
 SCENARIOS = PAUSE_SCENARIOS | SPEED_SCENARIOS
 GROUPS = {"headline": ["kill", "saturation"], "pauses": list(PAUSE_SCENARIOS),
@@ -51,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--directory", type=Path, default=Path("/var/tmp"),
         help="where disks and journals are stored; default: /var/tmp")
     add("--journal-directory", type=Path, help="store the journals here instead, such as /dev/shm")
-    add("--volume-size", default="512M", help="default: 512M")
+    add("--volume-size", default="256M", help="default: 256M")
     add("--up-options", type=shlex.split, default=[],
         help="passed to `dev up`, as in --up-options='--pools-per-controller 2'")
     add("--json", action="store_true", help="print every trial's values as JSON")
@@ -89,26 +89,27 @@ def describe_environment(arguments: argparse.Namespace) -> dict[str, str]:
     }
 
 
-def run_trial(scenario: str, binary: Path, arguments: argparse.Namespace) -> Figures:
-    pair = start_pair(binary.resolve(), arguments.directory, arguments.journal_directory,
-                      arguments.up_options)
-    with pair as cluster, contextlib.closing(contextlib.ExitStack()) as cleanup:
-        testbed = Testbed(cluster, arguments.duration, arguments.volume_size, cleanup)
-        try:
-            return SCENARIOS[scenario](testbed)
-        except Exception:
-            for node, log in cluster.read_logs().items():
-                print(f"log of {node}:", *log.splitlines()[-20:], sep="\n  ", file=sys.stderr)
-            raise
+def run_trial(scenario: str, cluster: Cluster, arguments: argparse.Namespace) -> Figures:
+    cleanup = contextlib.ExitStack()
+    try:
+        restore_pair(cluster)
+        return SCENARIOS[scenario](
+            Testbed(cluster, arguments.duration, arguments.volume_size, cleanup))
+    except Exception:
+        for node, log in cluster.read_logs().items():
+            print(f"log of {node}:", *log.splitlines()[-20:], sep="\n  ", file=sys.stderr)
+        raise
+    finally:
+        cleanup.close()
 
 
-def run_trials(arguments: argparse.Namespace) -> Results:
+def run_trials(clusters: list[Cluster], arguments: argparse.Namespace) -> Results:
     results: Results = collections.defaultdict(dict)
-    for scenario, trial, binary in itertools.product(
-            arguments.scenarios, range(arguments.trials), arguments.binary):
-        print(f"{scenario}: trial {trial + 1} of {arguments.trials}, {binary}", file=sys.stderr)
-        for figure, value in run_trial(scenario, binary, arguments).items():
-            results[scenario, figure].setdefault(binary, []).append(value)
+    for scenario, trial in itertools.product(arguments.scenarios, range(arguments.trials)):
+        print(f"{scenario}: trial {trial + 1} of {arguments.trials}", file=sys.stderr)
+        for cluster in clusters:
+            for figure, value in run_trial(scenario, cluster, arguments).items():
+                results[scenario, figure].setdefault(cluster.binary, []).append(value)
     return results
 
 
@@ -137,12 +138,17 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the pair, as SIGINT does.
     environment = describe_environment(arguments)
     try:
-        results = run_trials(arguments)
+        with contextlib.ExitStack() as cleanup:
+            clusters = [cleanup.enter_context(start_pair(
+                binary.resolve(), arguments.directory, arguments.journal_directory,
+                arguments.up_options)) for binary in arguments.binary]
+            results = run_trials(clusters, arguments)
+            (print_json if arguments.json else print_table)(environment, results)
+            sys.stdout.flush()  # Deleting the disk files can take a while.
     except KeyboardInterrupt:
         sys.exit("run.py: interrupted")
     except (AssertionError, OSError, subprocess.SubprocessError) as error:
         sys.exit(f"run.py: {error}")
-    (print_json if arguments.json else print_table)(environment, results)
 
 
 if __name__ == "__main__":

@@ -94,6 +94,8 @@ def measure_nbd(testbed: Testbed) -> Figures:
         jobs = [option for volume in volumes for option in
                 (f"--name={volume}", "--numjobs=2", f"--uri={gateway.get_uri(volume)}")]
         rate = run_fio_writes(testbed, *FIO_RANDOM_WRITES, *jobs)["iops"]
+    for volume in volumes:
+        testbed.cluster.run("volume", "delete", volume)
     return {"4 KiB writes/s": rate, "nbdkit memory writes/s": nbdkit_rate,
             "pairstore / nbdkit": rate / nbdkit_rate}
 

@@ -1,4 +1,4 @@
-"""A fresh local pair for one trial, and measurements of its processes."""
+"""A local pair under test, and measurements of its processes."""
 
 import contextlib
 import dataclasses
@@ -11,6 +11,8 @@ from typing import Callable, Iterable, Iterator, Optional
 from harness.bench_process import BenchProcess
 from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS, Cluster, JsonObject
 from harness.ports import reserve_ports
+from harness.redundancy import wait_for_redundancy
+from harness.waiting import wait_until
 
 Figures = dict[str, float]  # The key names the figure and its unit.
 
@@ -78,3 +80,15 @@ def start_pair(binary: Path, disk_directory: Path, journal_directory: Optional[P
         with cluster:
             cluster.run_dev("up", "--base-port", base_port, *up_options)
             yield cluster
+
+
+def restore_pair(cluster: Cluster) -> None:
+    """Undo a trial's faults, and wait until the pair is idle."""
+    cluster.run_dev("heal-link", "pair0")
+    cluster.run_dev("up")
+    wait_for_redundancy(cluster)
+    for controller in CONTROLLERS:
+        cluster.run("giveback", controller)
+    wait_until(lambda: all(pool["journal_used_bytes"] < pool["journal_size_bytes"] / 100
+                           for pool in cluster.get_pools()), "the journals drain")
+    wait_for_redundancy(cluster)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from faults.network import Network, Subnet
 from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS, Cluster, JsonObject
+from harness.redundancy import wait_for_redundancy
 from harness.waiting import wait_until
 
 # Faults are applied to OWNER, and get_pool() returns its home pool.
@@ -94,19 +95,10 @@ class IsolatedPair:
         self.start_nodes(*SHELVES)
         self.start_nodes(*CONTROLLERS)
         self.start_nodes(*WATCHDOGS)
-        wait_until(self._is_redundant, "the pair is fully redundant")
+        wait_for_redundancy(self.cluster)
 
     def return_pools_home(self) -> None:
         self.restore_redundancy()
         for controller in CONTROLLERS:
             self.cluster.run("giveback", controller)
         self.wait_for_owner(OWNER)
-
-    def _is_redundant(self) -> bool:
-        status = self.cluster.get_status()
-        return (all(node["state"] == node["link"] == node["watchdog"] == "up"
-                    for node in status["controllers"])
-                and all(shelf["state"] == "up" for shelf in status["shelves"])
-                and all(pool["state"] == "online" and pool["mirror_state"] == "in_sync"
-                        and pool["takeover_possible"] and not pool["handover_veto"]
-                        and pool["degraded_bytes"] == 0 for pool in status["pools"]))

@@ -1,0 +1,16 @@
+from harness.cluster import Cluster, JsonObject
+from harness.waiting import wait_until
+
+
+def is_redundant(status: JsonObject) -> bool:
+    return (all(node["state"] == node["link"] == node["watchdog"] == "up"
+                for node in status["controllers"])
+            and all(shelf["state"] == "up" for shelf in status["shelves"])
+            and all(pool["state"] == "online" and pool["mirror_state"] == "in_sync"
+                    and pool["takeover_possible"] and not pool["handover_veto"]
+                    and pool["degraded_bytes"] == 0 for pool in status["pools"]))
+
+
+def wait_for_redundancy(cluster: Cluster) -> None:
+    """Wait until the cluster can survive any single failure."""
+    wait_until(lambda: is_redundant(cluster.get_status()), "the cluster is fully redundant")
