@@ -17,7 +17,7 @@ struct LocatedRead {
   uint32_t row;
   const BlockRead* read;
 };
-using LocatedReads = absl::InlinedVector<LocatedRead, 8>;
+using LocatedReads = std::vector<LocatedRead>;
 
 // Returns the reads in the order of their positions in the columns.
 Result<LocatedReads> locate_reads(std::span<const BlockRead> reads, const SegmentTable& table) {
@@ -87,13 +87,14 @@ bool BlockReader::Run::fill_from_rows(RowBuffer& rows) {
   return true;
 }
 
-BlockReader::BlockReader(Clock& clock, const SegmentTable& table)
-    : clock_(clock),
+BlockReader::BlockReader(const StoreEnvironment& environment, const SegmentTable& table)
+    : clock_(environment.runtime),
+      is_read_only_(environment.is_read_only),
       table_(table),
-      deferral_timer_(clock.create_timer([this] {
+      deferral_timer_(clock_.create_timer([this] {
         for (Callback<>& call : std::exchange(deferred_calls_, {})) call();
       })),
-      hedge_timer_(clock.create_timer([this] { hedge_lagging_runs(); })) {}
+      hedge_timer_(clock_.create_timer([this] { hedge_lagging_runs(); })) {}
 
 void BlockReader::read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) {
   const Result<LocatedReads> located = locate_reads(reads, table_);
@@ -104,7 +105,7 @@ void BlockReader::read_blocks(std::span<const BlockRead> reads, Callback<Status>
     return;
   }
   const auto request = std::make_shared<Request>(Request{std::move(on_complete)});
-  for (const auto* next = located->begin(); next != located->end();) {
+  for (auto next = located->begin(); next != located->end();) {
     Run run{request, table_.get_segment(next->segment_id), next->column, next->row};
     for (; next != located->end() && next->segment_id == run.segment->id &&
            next->column == run.column && next->row == run.get_end_row() &&
@@ -220,7 +221,7 @@ Task<> BlockReader::reconstruct_run(uint64_t run_id, Run& run) {
 
 void BlockReader::repair_run(const Run& run, RowBuffer& rows) {
   Disk& disk = *run.segment->disks[run.column];
-  if (run.segment->is_deleted || !disk.is_usable() ||
+  if (is_read_only_ || run.segment->is_deleted || !disk.is_usable() ||
       pending_repair_count_ == kMaxPendingRepairCount) {
     return;
   }
