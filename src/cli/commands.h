@@ -6,6 +6,7 @@ namespace pairstore {
 
 void add_status_command(Command& root);
 void add_volume_commands(Command& root);
+void add_snapshot_commands(Command& root);
 // Adds takeover, giveback and test-alert.
 void add_failover_commands(Command& root);
 void add_disk_commands(Command& root);

@@ -9,6 +9,8 @@
 namespace pairstore {
 namespace {
 
+constexpr uint64_t kNearlyFullPercent = 80;
+
 struct StatusArguments {
   Duration timeout = kDefaultStatusTimeout;
   bool is_json = false;
@@ -89,6 +91,7 @@ Json describe_pool(const PoolView& view) {
           {"journal_size_bytes", journal_size_bytes},
           {"used_bytes", reply.used_bytes()},
           {"capacity_bytes", pool.capacity_bytes},
+          {"nearly_full", reply.used_bytes() > pool.capacity_bytes * kNearlyFullPercent / 100},
           {"degraded_bytes", reply.degraded_bytes()},
           {"rebuild", describe_progress(redundancy.has_rebuild(), redundancy.rebuild())},
           {"scrub", describe_progress(redundancy.has_scrub(), redundancy.scrub())},
@@ -136,6 +139,11 @@ void append_pool_notes(const Json& pool, Table& notes) {
     add_note(pool["giveback_manual"].get<bool>()
                  ? "Taken over: waiting for `pairstore giveback " + get_text("home_owner") + "`"
                  : "Taken over: waiting for automatic giveback");
+  }
+  if (pool["nearly_full"].get<bool>()) {
+    add_note(fmt::format(
+        "Over {}% used: writes fail when it is full; trim or delete volumes or snapshots",
+        kNearlyFullPercent));
   }
   if (pool["degraded_bytes"] != 0) {
     add_note(format_rounded_size(pool["degraded_bytes"]) +

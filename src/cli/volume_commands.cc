@@ -1,8 +1,10 @@
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 
+#include "cli/client_command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "client/cluster_client.h"
 #include "config/units.h"
 
 namespace pairstore {
@@ -11,7 +13,8 @@ namespace {
 struct VolumeArguments {
   std::string name;
   uint64_t size_bytes = 0;
-  std::string controller_name;
+  VolumePlacement placement;
+  std::string source_name;
   Duration timeout = *ClusterClientOptions().control_timeout;
   bool is_json = false;
 };
@@ -53,8 +56,13 @@ Task<Status> print_volume(Task<Result<VolumeDescription>> operation, bool is_jso
 
 Task<Status> create_volume(ClusterClient& client, const VolumeArguments& arguments) {
   return print_volume(
-      client.create_volume(arguments.name, arguments.size_bytes, arguments.controller_name),
+      client.create_volume(arguments.name, arguments.size_bytes, arguments.placement),
       arguments.is_json);
+}
+
+Task<Status> clone_volume(ClusterClient& client, const VolumeArguments& arguments) {
+  return print_volume(client.clone_volume(arguments.name, arguments.source_name),
+                      arguments.is_json);
 }
 
 Task<Status> show_volume(ClusterClient& client, const VolumeArguments& arguments) {
@@ -67,7 +75,14 @@ Task<Status> resize_volume(ClusterClient& client, const VolumeArguments& argumen
 }
 
 Task<Status> delete_volume(ClusterClient& client, const VolumeArguments& arguments) {
-  return client.delete_volume(arguments.name);
+  const auto snapshot_names = co_await client.delete_volume(arguments.name);
+  if (!snapshot_names) co_return forward_error(snapshot_names);
+  if (!snapshot_names->empty()) {
+    print_notice(fmt::format(
+        "these snapshots remain and keep their data until `pairstore snapshot delete`: {}",
+        fmt::join(*snapshot_names, ", ")));
+  }
+  co_return Status();
 }
 
 Task<Status> list_volumes(ClusterClient& client, const VolumeArguments& arguments) {
@@ -82,12 +97,6 @@ Task<Status> list_volumes(ClusterClient& client, const VolumeArguments& argument
   co_return combine_errors(listing.pool_errors);
 }
 
-Task<Status> run_volume_action(VolumeAction action, std::shared_ptr<VolumeArguments> arguments,
-                               Runtime& runtime, const ClusterConfig& config) {
-  ClusterClient client(runtime, config, {.control_timeout = arguments->timeout});
-  co_return co_await action(client, *arguments);
-}
-
 }  // namespace
 
 void add_volume_commands(Command& root) {
@@ -95,26 +104,31 @@ void add_volume_commands(Command& root) {
   const auto arguments = std::make_shared<VolumeArguments>();
   const auto add_command = [&](const std::string& name, const std::string& description,
                                VolumeAction action) {
-    Command command = volume.add_subcommand(name, description);
-    command.add_duration_option("--timeout", arguments->timeout, "How long to wait for a pool");
-    command.set_cluster_task(std::bind_front(run_volume_action, action, arguments));
-    return command;
+    return add_client_command(volume, name, description,
+                              [=](ClusterClient& client) { return action(client, *arguments); });
   };
   Command create = add_command("create", "Create a volume", create_volume);
+  Command clone =
+      add_command("clone", "Create a volume from a snapshot, without copying", clone_volume);
   const Command list = add_command("list", "List all volumes", list_volumes);
   const Command show = add_command("show", "Show one volume", show_volume);
   const Command resize = add_command("resize", "Grow a volume", resize_volume);
   const Command remove = add_command("delete", "Delete a volume and its data", delete_volume);
 
-  for (Command command : {create, show, resize, remove}) {
+  for (Command command : {create, clone, show, resize, remove}) {
     command.add_option("NAME", arguments->name, "Volume name").set_required();
   }
   for (Command command : {create, resize}) {
     command.add_size_option("--size", arguments->size_bytes, "Size, such as 256M").set_required();
   }
-  for (Command command : {create, list, show, resize}) command.add_json_flag(arguments->is_json);
-  create.add_option("--controller", arguments->controller_name,
+  for (Command command : {create, clone, list, show, resize})
+    command.add_json_flag(arguments->is_json);
+  create.add_option("--controller", arguments->placement.controller_name,
                     "Home owner (default: that of the least provisioned pool)");
+  create.add_option("--beside", arguments->placement.beside_volume_name,
+                    "Use this volume's pool, so that one snapshot can cover both");
+  clone.add_option("--from", arguments->source_name, "VOLUME@SNAPSHOT, or a volume as it is now")
+      .set_required();
 }
 
 }  // namespace pairstore

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/placement.h"
+#include "config/topology.h"
 #include "io/condition.h"
 #include "protocol/volume_rules.h"
 
@@ -10,45 +12,14 @@ namespace {
 
 constexpr Duration kControlSessionCloseTimeout = std::chrono::seconds(1);
 
-std::vector<PoolLocator> list_pools(const ClusterConfig& cluster) {
-  std::vector<PoolLocator> pools;
-  for (size_t pair_index = 0; pair_index < cluster.pairs.size(); ++pair_index) {
-    for (size_t index = 0; index < cluster.pairs[pair_index].pools.size(); ++index) {
-      pools.push_back({.cluster = &cluster, .pair_index = pair_index, .pool_index = index});
-    }
-  }
-  return pools;
-}
-
 std::pair<size_t, size_t> get_pool_key(const PoolLocator& pool) {
   return {pool.pair_index, pool.pool_index};
-}
-
-// Returns the home pools of controller_name, or every pool if it is empty.
-Result<std::vector<PoolLocator>> list_candidate_pools(const ClusterConfig& cluster,
-                                                      const std::string& controller_name) {
-  std::vector<PoolLocator> pools = list_pools(cluster);
-  std::erase_if(pools, [&](const PoolLocator& pool) {
-    const auto& home_owner = pool.get_pair().controllers[pool.get_pool().home_owner_index];
-    return !controller_name.empty() && home_owner.name != controller_name;
-  });
-  if (!pools.empty()) return pools;
-  return make_error(ErrorCode::kNotFound,
-                    "controller '{}' does not exist or is the home owner of no pool; 'pairstore "
-                    "status' lists the controllers",
-                    controller_name);
 }
 
 proto::Command make_delete_command(const std::string& name) {
   proto::Command command;
   command.mutable_delete_volume()->set_name(name);
   return command;
-}
-
-std::unexpected<Error> make_duplicate_name_error(const VolumeDescription& volume) {
-  return make_error(ErrorCode::kAlreadyExists,
-                    "volume '{}' already exists in pool {}; choose another name", volume.name,
-                    volume.pool.get_pool().name);
 }
 
 }  // namespace
@@ -71,11 +42,13 @@ class ClusterClient::PoolSurvey {
     const auto result = co_await client->query_volumes(std::move(volume_name));
     if (result) {
       for (const proto::VolumeInfo& volume : result->volumes()) {
-        listing_.volumes.push_back({.pool = pool,
-                                    .id = volume.id(),
-                                    .name = volume.name(),
-                                    .size_bytes = volume.size_bytes(),
-                                    .used_bytes = volume.used_bytes()});
+        auto& entries = is_snapshot_name(volume.name()) ? listing_.snapshots : listing_.volumes;
+        entries.push_back({.pool = pool,
+                           .id = volume.id(),
+                           .name = volume.name(),
+                           .size_bytes = volume.size_bytes(),
+                           .used_bytes = volume.used_bytes(),
+                           .snapshot_unix_time = volume.snapshot_unix_time()});
       }
     } else {
       listing_.pool_errors.push_back(result.error());
@@ -85,10 +58,11 @@ class ClusterClient::PoolSurvey {
 
   Task<VolumeListing> wait_for_listing(bool stops_at_volume) {
     while (std::ranges::any_of(queries_, &Task<>::is_running) &&
-           (!stops_at_volume || listing_.volumes.empty())) {
+           (!stops_at_volume || (listing_.volumes.empty() && listing_.snapshots.empty()))) {
       co_await condition_.wait();
     }
     std::ranges::sort(listing_.volumes, {}, &VolumeDescription::name);
+    std::ranges::sort(listing_.snapshots, {}, &VolumeDescription::name);
     co_return listing_;
   }
 
@@ -102,17 +76,17 @@ ClusterClient::ClusterClient(Runtime& runtime, const ClusterConfig& cluster,
     : runtime_(runtime), cluster_(cluster), options_(std::move(options)) {}
 
 Task<Result<VolumeDescription>> ClusterClient::find_volume(std::string name) {
-  if (const Status status = validate_volume_name(name); !status) co_return forward_error(status);
+  if (const Status status = validate_volume_or_snapshot_name(name); !status) {
+    co_return forward_error(status);
+  }
   PoolSurvey survey(*this, name);
   const VolumeListing listing = co_await survey.wait_for_first_volume();
-  if (!listing.volumes.empty()) co_return listing.volumes.front();
-  if (!listing.pool_errors.empty()) {
+  auto volume = find_listed_volume(listing, name);
+  if (!volume && !listing.pool_errors.empty()) {
     const Error& error = listing.pool_errors.front();
     co_return make_error(error.code, "cannot find volume '{}': {}", name, error.message);
   }
-  co_return make_error(ErrorCode::kNotFound,
-                       "volume '{}' does not exist; 'pairstore volume list' shows the volumes",
-                       name);
+  co_return volume;
 }
 
 Task<VolumeListing> ClusterClient::list_volumes() {
@@ -121,19 +95,23 @@ Task<VolumeListing> ClusterClient::list_volumes() {
 }
 
 Task<Result<VolumeDescription>> ClusterClient::create_volume(std::string name, uint64_t size_bytes,
-                                                             std::string controller_name) {
-  if (const Status status = validate_volume_name(name); !status) co_return forward_error(status);
+                                                             VolumePlacement placement) {
   if (const Status status = validate_volume_size(size_bytes); !status) {
     co_return forward_error(status);
   }
-  const auto pool = co_await choose_pool(name, std::move(controller_name));
-  if (!pool) co_return forward_error(pool);
   proto::Command command;
   command.mutable_create_volume()->set_name(name);
   command.mutable_create_volume()->set_size_bytes(size_bytes);
-  const Status status = co_await execute_command(*pool, command);
-  if (!status) co_return forward_error(status);
-  co_return co_await confirm_unique_name(*pool, name);
+  const auto creation = add_volume(name, std::move(placement), command);
+  co_return co_await creation;
+}
+
+Task<Result<VolumeDescription>> ClusterClient::clone_volume(const std::string& name,
+                                                            const std::string& source_name) {
+  proto::Command command;
+  command.mutable_clone_volume()->set_name(name);
+  command.mutable_clone_volume()->set_source_name(source_name);
+  return add_volume(name, {.beside_volume_name = source_name}, command);
 }
 
 Task<Result<VolumeDescription>> ClusterClient::resize_volume(std::string name,
@@ -152,11 +130,20 @@ Task<Result<VolumeDescription>> ClusterClient::resize_volume(std::string name,
   co_return volume;
 }
 
-Task<Status> ClusterClient::delete_volume(std::string name) {
+Task<Result<std::vector<std::string>>> ClusterClient::delete_volume(std::string name) {
   const auto volume = co_await find_volume(name);
   if (!volume) co_return forward_error(volume);
+  const auto client = create_control_client(volume->pool);
+  const auto catalog = co_await client->query_volumes("");
+  if (!catalog) co_return forward_error(catalog);
   const proto::Command command = make_delete_command(name);
-  co_return co_await execute_command(volume->pool, command);
+  const Status status = co_await execute_command(volume->pool, command);
+  if (!status) co_return forward_error(status);
+  std::vector<std::string> snapshot_names;
+  for (const proto::VolumeInfo& entry : catalog->volumes()) {
+    if (entry.name().starts_with(name + kSnapshotSeparator)) snapshot_names.push_back(entry.name());
+  }
+  co_return snapshot_names;
 }
 
 PoolClient& ClusterClient::get_pool_client(const PoolLocator& pool) {
@@ -193,24 +180,16 @@ Task<Status> ClusterClient::execute_command(PoolLocator pool, proto::Command com
   co_return status;
 }
 
-Task<Result<PoolLocator>> ClusterClient::choose_pool(std::string volume_name,
-                                                     std::string controller_name) {
-  const auto candidates = list_candidate_pools(cluster_, controller_name);
-  if (!candidates) co_return forward_error(candidates);
+Task<Result<VolumeDescription>> ClusterClient::add_volume(std::string name,
+                                                          VolumePlacement placement,
+                                                          proto::Command command) {
+  if (const Status status = validate_volume_name(name); !status) co_return forward_error(status);
   const VolumeListing listing = co_await list_volumes();
-  std::map<std::pair<size_t, size_t>, uint64_t> provisioned_sectors;
-  for (const VolumeDescription& volume : listing.volumes) {
-    if (volume.name == volume_name) co_return make_duplicate_name_error(volume);
-    provisioned_sectors[get_pool_key(volume.pool)] += volume.size_bytes / kSectorSize;
-  }
-  if (!listing.pool_errors.empty()) {
-    const Error& error = listing.pool_errors.front();
-    co_return make_error(error.code, "cannot check that the volume name '{}' is unused: {}",
-                         volume_name, error.message);
-  }
-  co_return std::ranges::min(*candidates, {}, [&](const PoolLocator& pool) {
-    return provisioned_sectors[get_pool_key(pool)];
-  });
+  const auto pool = choose_pool(cluster_, listing, name, placement);
+  if (!pool) co_return forward_error(pool);
+  const Status status = co_await execute_command(*pool, command);
+  if (!status) co_return forward_error(status);
+  co_return co_await confirm_unique_name(*pool, name);
 }
 
 // Two callers can create one name in different pools concurrently. Each looks again afterwards and

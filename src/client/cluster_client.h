@@ -11,17 +11,32 @@
 
 namespace pairstore {
 
+// A volume, or a snapshot with the name VOLUME@SNAPSHOT.
 struct VolumeDescription {
   PoolLocator pool;
   VolumeId id = 0;
   std::string name;
   uint64_t size_bytes = 0;
   uint64_t used_bytes = 0;  // As of the pool's last checkpoint.
+  int64_t snapshot_unix_time = 0;
 };
 
 struct VolumeListing {
-  std::vector<VolumeDescription> volumes;  // Of the pools that answered, sorted by name.
-  std::vector<Error> pool_errors;          // One for each other pool, with its name and the reason.
+  std::vector<VolumeDescription> volumes;    // Of the pools that answered, sorted by name.
+  std::vector<VolumeDescription> snapshots;  // Likewise.
+  std::vector<Error> pool_errors;  // One for each other pool, with its name and the reason.
+};
+
+// Restricts the pools in which a volume may be created. An empty member is no restriction.
+struct VolumePlacement {
+  std::string controller_name;     // The pool's home owner.
+  std::string beside_volume_name;  // A volume or snapshot in the pool.
+};
+
+// The snapshots with one name of several volumes.
+struct SnapshotSet {
+  std::string name;
+  std::vector<std::string> volume_names;
 };
 
 struct ClusterClientOptions {
@@ -37,16 +52,27 @@ class ClusterClient {
  public:
   ClusterClient(Runtime& runtime, const ClusterConfig& cluster, ClusterClientOptions options = {});
 
-  // Returns as soon as one pool reports the volume. kNotFound means that every pool has answered.
+  // Finds a volume or snapshot, and returns as soon as one pool reports it. kNotFound means that
+  // every pool has answered.
   Task<Result<VolumeDescription>> find_volume(std::string name);
   Task<VolumeListing> list_volumes();
-  // Chooses the pool with the fewest provisioned bytes, among the home pools of controller_name
-  // unless that is empty. Every pool must answer, because names are unique in the cluster.
+  // Chooses the allowed pool with the fewest provisioned bytes. Every pool must answer, because
+  // names are unique in the cluster.
   Task<Result<VolumeDescription>> create_volume(std::string name, uint64_t size_bytes,
-                                                std::string controller_name);
+                                                VolumePlacement placement);
+  // Creates a volume that shares the blocks of a snapshot or of another volume, in the same pool.
+  Task<Result<VolumeDescription>> clone_volume(const std::string& name,
+                                               const std::string& source_name);
   // Volumes only grow.
   Task<Result<VolumeDescription>> resize_volume(std::string name, uint64_t size_bytes);
-  Task<Status> delete_volume(std::string name);
+  // Deletes a volume or snapshot. Returns the names of the volume's snapshots, which remain.
+  Task<Result<std::vector<std::string>>> delete_volume(std::string name);
+
+  // These two are atomic, and so need all volumes in one pool. unix_time is only for display.
+  Task<Status> create_snapshots(const SnapshotSet& snapshots, int64_t unix_time);
+  Task<Status> restore_snapshots(const SnapshotSet& snapshots);
+  // Deletes nothing unless every snapshot exists.
+  Task<Status> delete_snapshots(SnapshotSet snapshots);
 
   // Returns the client for reads and writes on pool, which is created by the first call. The
   // operations above use temporary clients, and leave no connection or session behind.
@@ -59,7 +85,9 @@ class ClusterClient {
 
   [[nodiscard]] std::unique_ptr<PoolClient> create_control_client(const PoolLocator& pool) const;
   Task<Status> execute_command(PoolLocator pool, proto::Command command);
-  Task<Result<PoolLocator>> choose_pool(std::string volume_name, std::string controller_name);
+  Task<Status> execute_in_common_pool(SnapshotSet snapshots, proto::Command command);
+  Task<Result<VolumeDescription>> add_volume(std::string name, VolumePlacement placement,
+                                             proto::Command command);
   Task<Result<VolumeDescription>> confirm_unique_name(PoolLocator pool, std::string name);
 
   Runtime& runtime_;

@@ -53,6 +53,22 @@ class SessionClient final : public PoolClient {
                             .on_complete = std::move(on_complete)});
   }
 
+  void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,
+                      Callback<Result<proto::AllocationMap>> on_complete) override {
+    PAIRSTORE_CHECK(length <= kMaxMapSize);
+    const auto reply = std::make_shared<Bytes>();
+    auto on_reply = [reply, on_complete = std::move(on_complete)](const Status& status) mutable {
+      on_complete(status ? parse_reply<proto::AllocationMap>(std::move(*reply))
+                         : forward_error(status));
+    };
+    submit_block_operation({.opcode = HostOpcode::kMapAllocation,
+                            .volume_id = volume_id,
+                            .offset = offset,
+                            .length = length,
+                            .reply = reply.get(),
+                            .on_complete = std::move(on_reply)});
+  }
+
   Task<Status> execute_command(proto::Command command) override {
     start_session();
     const auto reply = co_await exchange_message(HostOpcode::kCommand, command.SerializeAsString(),

@@ -51,6 +51,10 @@ class PoolClient {
   virtual void zero(VolumeId volume_id, uint64_t offset, uint64_t length,
                     Callback<Status> on_complete) = 0;
 
+  // Reports which blocks of a range hold data. length is at most kMaxMapSize.
+  virtual void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,
+                              Callback<Result<proto::AllocationMap>> on_complete) = 0;
+
   // A coroutine that has awaited one of these tasks may destroy the client.
   virtual Task<Status> execute_command(proto::Command command) = 0;
   // An empty volume_name selects every volume. Opens no session, and so fences nothing.

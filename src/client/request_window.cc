@@ -10,6 +10,11 @@ uint64_t get_transfer_size(HostOpcode opcode, uint64_t length) {
   return opcode == HostOpcode::kRead || opcode == HostOpcode::kWrite ? length : kBlockSize;
 }
 
+uint64_t get_max_length(HostOpcode opcode) {
+  if (opcode == HostOpcode::kMapAllocation) return kMaxMapSize;
+  return opcode == HostOpcode::kZero ? kMaxZeroSize : kMaxTransferSize;
+}
+
 }  // namespace
 
 ByteSpan RequestWindow::Request::get_payload() const {
@@ -122,8 +127,7 @@ RequestWindow::OperationHandle RequestWindow::allocate_operation(Operation opera
 RequestWindow::Request RequestWindow::split_next_request(Queue& queue) {
   const OperationHandle operation = queue.operations.front();
   queue.operations.pop_front();
-  const uint64_t max_length =
-      operation->opcode == HostOpcode::kZero ? kMaxZeroSize : kMaxTransferSize;
+  const uint64_t max_length = get_max_length(operation->opcode);
   const uint64_t offset = operation->offset + operation->issued_length;
   uint64_t length = operation->length - operation->issued_length;
   operation->is_queued = length > max_length;

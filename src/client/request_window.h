@@ -17,7 +17,7 @@ struct Operation {
   uint64_t length = 0;          // 0 for a control message.
   ByteSpan payload;             // The data of kWrite, or the control message.
   MutableByteSpan destination;  // For kRead.
-  Bytes* reply = nullptr;       // For a control message.
+  Bytes* reply = nullptr;       // For a control message and for kMapAllocation.
   bool needs_session = true;    // Waits until the session is open and has fenced earlier ones.
   TimePoint deadline = TimePoint::max();
   Callback<Status> on_complete;

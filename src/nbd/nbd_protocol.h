@@ -43,6 +43,7 @@ inline constexpr uint16_t kHandshakeNoZeroes = 1U << 1U;
 inline constexpr size_t kExportNamePaddingSize = 124;
 
 inline constexpr uint16_t kExportHasFlags = 1U << 0U;
+inline constexpr uint16_t kExportReadOnly = 1U << 1U;
 inline constexpr uint16_t kExportSendFlush = 1U << 2U;
 inline constexpr uint16_t kExportSendFua = 1U << 3U;
 inline constexpr uint16_t kExportSendTrim = 1U << 5U;
@@ -60,12 +61,15 @@ enum class Option : uint32_t {
   kInfo = 6,
   kGo = 7,
   kStructuredReply = 8,
+  kListMetaContext = 9,
+  kSetMetaContext = 10,
 };
 
 enum class OptionReplyType : uint32_t {
   kAck = 1,
   kServer = 2,
   kInfo = 3,
+  kMetaContext = 4,
   kErrorUnsupported = 0x80000001,
   kErrorInvalid = 0x80000003,
   kErrorUnknownExport = 0x80000006,
@@ -118,9 +122,16 @@ inline constexpr uint32_t kChunkMagic = 0x668e33ef;
 inline constexpr uint16_t kCommandFua = 1U << 0U;
 inline constexpr uint16_t kCommandNoHole = 1U << 1U;
 inline constexpr uint16_t kCommandDontFragment = 1U << 2U;
+inline constexpr uint16_t kCommandRequestOne = 1U << 3U;
 inline constexpr uint16_t kCommandFastZero = 1U << 4U;
 
 inline constexpr uint16_t kChunkDone = 1U << 0U;
+
+inline constexpr std::string_view kBaseNamespace = "base:";
+inline constexpr std::string_view kAllocationContext = "base:allocation";
+inline constexpr uint32_t kAllocationContextId = 0;  // The server's choice.
+inline constexpr uint32_t kStateHole = 1U << 0U;
+inline constexpr uint32_t kStateZero = 1U << 1U;
 
 enum class Command : uint16_t {
   kRead = 0,
@@ -129,11 +140,18 @@ enum class Command : uint16_t {
   kFlush = 3,
   kTrim = 4,
   kWriteZeroes = 6,
+  kBlockStatus = 7,
 };
 
-enum class ChunkType : uint16_t { kOffsetData = 1, kError = 0x8001 };
+enum class ChunkType : uint16_t { kOffsetData = 1, kBlockStatus = 5, kError = 0x8001 };
 
-enum class ErrorNumber : uint32_t { kSuccess = 0, kIoError = 5, kInvalid = 22, kNoSpace = 28 };
+enum class ErrorNumber : uint32_t {
+  kSuccess = 0,
+  kNotPermitted = 1,
+  kIoError = 5,
+  kInvalid = 22,
+  kNoSpace = 28
+};
 // NOLINTEND(performance-enum-size)
 
 struct RequestHeader {
@@ -162,6 +180,12 @@ struct ChunkHeader {
   BigEndian<uint32_t> length;
 };
 static_assert(FixedLayout<ChunkHeader> && sizeof(ChunkHeader) == 20);
+
+struct BlockDescriptor {
+  BigEndian<uint32_t> length;
+  BigEndian<uint32_t> state;
+};
+static_assert(FixedLayout<BlockDescriptor> && sizeof(BlockDescriptor) == 8);
 
 // Followed by the message.
 struct ErrorChunk {

@@ -9,7 +9,7 @@
 namespace pairstore {
 
 struct NbdExport {
-  std::string name;  // Of both the export and the volume.
+  std::string name;  // Of both the export and the volume. A snapshot is read-only.
   VolumeId volume_id = 0;
   PoolClient* client = nullptr;
 };

@@ -1,36 +1,24 @@
 #include "nbd/negotiation.h"
 
-#include <absl/strings/escaping.h>
-
 #include <algorithm>
 
 #include "io/condition.h"
 #include "nbd/nbd_protocol.h"
+#include "nbd/option_data.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore::nbd {
 namespace {
 
 constexpr size_t kMaxOptionSize = 16 * kKiB;
+constexpr std::string_view kMalformedDataMessage = "lengths in the option data are inconsistent";
 constexpr uint16_t kHandshakeFlags = kHandshakeFixedNewstyle | kHandshakeNoZeroes;
 // Every write is durable when it is answered and nothing is cached, so flush, FUA and multiple
 // connections need no work.
-constexpr uint16_t kExportFlags = kExportHasFlags | kExportSendFlush | kExportSendFua |
-                                  kExportSendTrim | kExportSendWriteZeroes | kExportCanMultiConn |
-                                  kExportSendFastZero;
-
-// Returns the export name in the data of kInfo or kGo. The information requests that follow it are
-// only checked for size, because the reply always has all the information.
-std::optional<std::string_view> parse_info_request(ByteSpan data) {
-  const auto name_length = consume_struct<BigEndian<uint32_t>>(data);
-  if (!name_length || name_length->get() > data.size()) return std::nullopt;
-  ByteSpan requests = data.subspan(name_length->get());
-  const auto request_count = consume_struct<BigEndian<uint16_t>>(requests);
-  if (!request_count || requests.size() != request_count->get() * sizeof(InfoType)) {
-    return std::nullopt;
-  }
-  return view_as_text(data.first(name_length->get()));
-}
+constexpr uint16_t kExportFlags =
+    kExportHasFlags | kExportSendFlush | kExportSendFua | kExportCanMultiConn;
+constexpr uint16_t kWritableExportFlags =
+    kExportSendTrim | kExportSendWriteZeroes | kExportSendFastZero;
 
 class Negotiation final : private StreamHandler {
  public:
@@ -44,6 +32,7 @@ class Negotiation final : private StreamHandler {
     co_await receive_client_flags();
     while (status_ && !is_complete_) co_await receive_option();
     if (!status_) co_return forward_error(status_);
+    result_.has_allocation_context = allocation_context_index_ == result_.export_index;
     co_return result_;
   }
 
@@ -100,6 +89,7 @@ class Negotiation final : private StreamHandler {
       co_return;
     }
     option_ = header.option.get();
+    if (option_ == Option::kSetMetaContext) allocation_context_index_.reset();
     size_t remaining_size = header.length.get();
     do {
       co_await receive_input(std::min(remaining_size, kMaxOptionSize));
@@ -120,6 +110,8 @@ class Negotiation final : private StreamHandler {
       co_await handle_export_name();
     } else if (option_ == Option::kInfo || option_ == Option::kGo) {
       co_await handle_info_request();
+    } else if (option_ == Option::kListMetaContext || option_ == Option::kSetMetaContext) {
+      handle_context_request();
     } else if (option_ == Option::kAbort) {
       send_reply(OptionReplyType::kAck);
       status_ = make_error(ErrorCode::kCancelled, "the client aborted the handshake");
@@ -146,7 +138,7 @@ class Negotiation final : private StreamHandler {
   Task<> handle_info_request() {
     const auto name = parse_info_request(input_);
     if (!name) {
-      refuse_option(OptionReplyType::kErrorInvalid, "lengths in the option data are inconsistent");
+      refuse_option(OptionReplyType::kErrorInvalid, kMalformedDataMessage);
       co_return;
     }
     const bool is_selected = co_await select_export(*name);
@@ -160,27 +152,54 @@ class Negotiation final : private StreamHandler {
     is_complete_ = option_ == Option::kGo;
   }
 
+  void handle_context_request() {
+    const auto request = parse_context_request(input_);
+    if (!request || !result_.has_structured_replies) {
+      refuse_option(OptionReplyType::kErrorInvalid,
+                    request ? "metadata contexts need structured replies" : kMalformedDataMessage);
+      return;
+    }
+    const auto export_index = find_export(request->export_name);
+    if (!export_index) return;
+    const bool is_list = option_ == Option::kListMetaContext;
+    const auto is_match = [is_list](std::string_view query) {
+      return query == kAllocationContext || (is_list && query == kBaseNamespace);
+    };
+    if (std::ranges::any_of(request->queries, is_match) || (is_list && request->queries.empty())) {
+      if (!is_list) allocation_context_index_ = export_index;
+      send_reply(OptionReplyType::kMetaContext, view_struct_bytes(BigEndian(kAllocationContextId)),
+                 view_as_bytes(kAllocationContext));
+    }
+    send_reply(OptionReplyType::kAck);
+  }
+
+  // Returns the index of the export, or refuses the option.
+  std::optional<size_t> find_export(std::string_view name) {
+    if (name.empty() && exports_.size() == 1) return 0;
+    const auto found = std::ranges::find(exports_, name, &NbdExport::name);
+    if (found != exports_.end()) return found - exports_.begin();
+    refuse_option(
+        OptionReplyType::kErrorUnknownExport,
+        fmt::format(
+            "volume {:?} is not attached to this socket; 'nbdinfo --list' shows those that are",
+            name));
+    return std::nullopt;
+  }
+
   // Stores the export and its current size in result_, or refuses the option and returns false.
   Task<bool> select_export(std::string_view name) {
-    if (name.empty() && exports_.size() == 1) name = exports_.front().name;
-    const auto found = std::ranges::find(exports_, name, &NbdExport::name);
-    if (found == exports_.end()) {
-      refuse_option(
-          OptionReplyType::kErrorUnknownExport,
-          fmt::format("volume '{}' is not attached to this socket; 'nbdinfo --list' "
-                      "shows those that are",
-                      absl::CHexEscape(std::string(name.substr(0, kMaxVolumeNameLength + 1)))));
-      co_return false;
-    }
-    const size_t export_index = found - exports_.begin();
+    const auto export_index = find_export(name);
+    if (!export_index) co_return false;
+    const NbdExport& volume = exports_[*export_index];
     // kGo must repeat the size that kInfo has reported.
     if (result_.size_bytes != 0 && result_.export_index == export_index) co_return true;
-    const auto size_bytes = co_await query_volume_size(*found);
+    const auto size_bytes = co_await query_volume_size(volume);
     if (!size_bytes) {
       refuse_option(OptionReplyType::kErrorUnknownExport, size_bytes.error().message);
       co_return false;
     }
-    result_.export_index = export_index;
+    result_.export_index = *export_index;
+    result_.is_read_only = is_snapshot_name(volume.name);
     result_.size_bytes = *size_bytes;
     co_return true;
   }
@@ -198,7 +217,8 @@ class Negotiation final : private StreamHandler {
 
   [[nodiscard]] ExportInfo get_export_info() const {
     const uint16_t read_flags = result_.has_structured_replies ? kExportSendDontFragment : 0;
-    return {.size = result_.size_bytes, .flags = kExportFlags | read_flags};
+    const uint16_t write_flags = result_.is_read_only ? kExportReadOnly : kWritableExportFlags;
+    return {.size = result_.size_bytes, .flags = kExportFlags | read_flags | write_flags};
   }
 
   void send_export_list() {
@@ -236,6 +256,7 @@ class Negotiation final : private StreamHandler {
   uint32_t client_flags_ = 0;
   Option option_{};  // The one being handled.
   NegotiatedExport result_;
+  std::optional<size_t> allocation_context_index_;  // The export for which it was selected.
   bool is_complete_ = false;
   Status status_;
 };

@@ -9,7 +9,9 @@ namespace pairstore::nbd {
 struct NegotiatedExport {
   size_t export_index = 0;
   uint64_t size_bytes = 0;
+  bool is_read_only = false;
   bool has_structured_replies = false;
+  bool has_allocation_context = false;
 };
 
 // Runs the fixed newstyle handshake. On success stream is paused and needs a new handler. After an

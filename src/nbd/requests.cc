@@ -6,10 +6,13 @@ namespace pairstore::nbd {
 namespace {
 
 // Returns nullopt for an unsupported command.
-std::optional<uint16_t> get_allowed_flags(Command command, bool has_structured_replies) {
+std::optional<uint16_t> get_allowed_flags(Command command, const NegotiatedExport& negotiated) {
   switch (command) {
     case Command::kRead:
-      return kCommandFua | (has_structured_replies ? kCommandDontFragment : 0);
+      return kCommandFua | (negotiated.has_structured_replies ? kCommandDontFragment : 0);
+    case Command::kBlockStatus:
+      if (!negotiated.has_allocation_context) break;
+      return kCommandFua | kCommandRequestOne;
     case Command::kWriteZeroes:
       return kCommandFua | kCommandNoHole | kCommandFastZero;
     case Command::kWrite:
@@ -28,6 +31,8 @@ ErrorNumber get_error_number(Command command, ErrorCode code) {
     case ErrorCode::kOutOfRange:
       return command == Command::kWrite || command == Command::kWriteZeroes ? ErrorNumber::kNoSpace
                                                                             : ErrorNumber::kInvalid;
+    case ErrorCode::kReadOnly:
+      return ErrorNumber::kNotPermitted;
     case ErrorCode::kNoSpace:
       return ErrorNumber::kNoSpace;
     default:
@@ -50,12 +55,15 @@ Status validate_request(const RequestHeader& request, const NegotiatedExport& ne
   const Command command = request.command.get();
   const uint64_t offset = request.offset.get();
   const uint32_t length = request.length.get();
-  const auto allowed_flags = get_allowed_flags(command, negotiated.has_structured_replies);
+  const auto allowed_flags = get_allowed_flags(command, negotiated);
   if (!allowed_flags || (request.flags.get() | *allowed_flags) != *allowed_flags) {
     return make_error(ErrorCode::kInvalidArgument, "command {} with flags {:#x} is not supported",
                       std::to_underlying(command), request.flags.get());
   }
   if (command == Command::kFlush) return {};
+  if (negotiated.is_read_only && command != Command::kRead && command != Command::kBlockStatus) {
+    return make_error(ErrorCode::kReadOnly, "a snapshot is read-only; clone it to change it");
+  }
   if ((command == Command::kRead || command == Command::kWrite) && length > kMaxPayloadSize) {
     return make_error(ErrorCode::kInvalidArgument, "length {} exceeds the limit of {} bytes",
                       length, kMaxPayloadSize);
@@ -76,6 +84,9 @@ void send_reply(Stream& stream, const RequestHeader& request, const NegotiatedEx
   } else if (negotiated.has_structured_replies && command == Command::kRead) {
     send_final_chunk(stream, request, ChunkType::kOffsetData, view_struct_bytes(request.offset),
                      *result);
+  } else if (result && command == Command::kBlockStatus) {
+    send_final_chunk(stream, request, ChunkType::kBlockStatus,
+                     view_struct_bytes(BigEndian(kAllocationContextId)), *result);
   } else {
     const SimpleReply reply{.error = error, .cookie = request.cookie};
     stream.send(std::array{view_struct_bytes(reply), result.value_or(ByteSpan())});

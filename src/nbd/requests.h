@@ -9,7 +9,7 @@ namespace pairstore::nbd {
 
 Status validate_request(const RequestHeader& request, const NegotiatedExport& negotiated);
 
-// result holds the data of a read, and is empty for any other request that succeeded.
+// result holds the data of kRead or the descriptors of kBlockStatus, and is otherwise empty.
 void send_reply(Stream& stream, const RequestHeader& request, const NegotiatedExport& negotiated,
                 const Result<ByteSpan>& result);
 

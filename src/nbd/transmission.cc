@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "nbd/block_status.h"
 #include "nbd/requests.h"
 
 namespace pairstore::nbd {
@@ -11,6 +12,12 @@ namespace {
 constexpr uint64_t kRequestOverhead = 512;
 // One to pause a stream that has input, one to report its close, and two spare.
 constexpr int kDisconnectDetectionIterations = 4;
+
+size_t get_buffer_size(const RequestHeader& header) {
+  const Command command = header.command.get();
+  if (command == Command::kBlockStatus) return get_max_block_status_size(header);
+  return command == Command::kRead || command == Command::kWrite ? header.length.get() : 0;
+}
 
 }  // namespace
 
@@ -89,9 +96,7 @@ void Transmission::handle_header(const RequestHeader& header) {
   }
   next_request_ = std::make_unique<Request>(
       Request{.header = header, .validation = validate_request(header, negotiated_)});
-  if (next_request_->validation && (command == Command::kRead || command == Command::kWrite)) {
-    next_request_->buffer_size = header.length.get();
-  }
+  if (next_request_->validation) next_request_->buffer_size = get_buffer_size(header);
   if (can_admit_request()) {
     admit_request();
   } else {
@@ -144,11 +149,16 @@ void Transmission::submit_request(std::unique_ptr<Request> request) {
     finish_request(*request, request->validation);
     return;
   }
+  if (command == Command::kBlockStatus) {
+    submit_block_status(std::move(request));
+    return;
+  }
   const uint64_t offset = request->header.offset.get();
   const uint32_t length = request->header.length.get();
   const MutableByteSpan buffer(request->buffer.get(), request->buffer_size);
   Callback<Status> on_complete = [this, request = std::move(request)](const Status& status) {
-    finish_request(*request, status);
+    const bool is_read = request->header.command.get() == Command::kRead;
+    finish_request(*request, status, {request->buffer.get(), is_read ? request->buffer_size : 0});
   };
   if (command == Command::kRead) {
     volume_.client->read(volume_.volume_id, offset, buffer, std::move(on_complete));
@@ -159,12 +169,24 @@ void Transmission::submit_request(std::unique_ptr<Request> request) {
   }
 }
 
-void Transmission::finish_request(const Request& request, const Status& status) {
+void Transmission::submit_block_status(std::unique_ptr<Request> request) {
+  const RequestHeader header = request->header;
+  volume_.client->map_allocation(
+      volume_.volume_id, header.offset.get(), get_mapped_length(header),
+      [this, request = std::move(request)](const Result<proto::AllocationMap>& map) {
+        if (map) {
+          finish_request(*request, {}, encode_block_status(request->header, *map));
+        } else {
+          finish_request(*request, forward_error(map));
+        }
+      });
+}
+
+void Transmission::finish_request(const Request& request, const Status& status,
+                                  ByteSpan reply_data) {
   if (stream_) {
-    const bool is_read = request.header.command.get() == Command::kRead;
-    const ByteSpan data(request.buffer.get(), is_read ? request.buffer_size : 0);
     send_reply(*stream_, request.header, negotiated_,
-               status ? Result<ByteSpan>(data) : forward_error(status));
+               status ? Result<ByteSpan>(reply_data) : forward_error(status));
   }
   request_bytes_ -= request.get_memory_size();
   update_memory_use();

@@ -49,7 +49,8 @@ class Transmission final : private StreamHandler {
   void admit_request();
   void consume_payload(ByteSpan& data);
   void submit_request(std::unique_ptr<Request> request);
-  void finish_request(const Request& request, const Status& status);
+  void submit_block_status(std::unique_ptr<Request> request);
+  void finish_request(const Request& request, const Status& status, ByteSpan reply_data = {});
   void update_memory_use();
 
   Clock& clock_;

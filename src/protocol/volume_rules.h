@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <string_view>
@@ -14,7 +15,7 @@ namespace pairstore {
 
 inline constexpr size_t kMaxVolumeNameLength = 63;
 
-inline Status validate_volume_name(std::string_view name) {
+inline Status validate_volume_name(std::string_view name, std::string_view kind = "volume") {
   const auto is_allowed = [](char character) {
     return absl::ascii_isalnum(character) || std::string_view("._-").contains(character);
   };
@@ -23,9 +24,9 @@ inline Status validate_volume_name(std::string_view name) {
     return {};
   }
   return make_error(ErrorCode::kInvalidArgument,
-                    "volume name '{}' is invalid; use 1 to {} letters, digits, '.', '_' or '-', "
+                    "{} name '{}' is invalid; use 1 to {} letters, digits, '.', '_' or '-', "
                     "starting with a letter or digit",
-                    name, kMaxVolumeNameLength);
+                    kind, name, kMaxVolumeNameLength);
 }
 
 inline Status validate_volume_size(uint64_t size_bytes) {
@@ -64,6 +65,18 @@ inline bool is_snapshot_name(std::string_view name) { return name.contains(kSnap
 inline std::string make_snapshot_name(std::string_view volume_name,
                                       std::string_view snapshot_name) {
   return fmt::format("{}{}{}", volume_name, kSnapshotSeparator, snapshot_name);
+}
+
+// Returns VOLUME and SNAPSHOT. The latter is empty for the name of a volume.
+inline std::pair<std::string, std::string> split_snapshot_name(const std::string& name) {
+  return absl::StrSplit(name, absl::MaxSplits(kSnapshotSeparator, 1));
+}
+
+inline Status validate_volume_or_snapshot_name(const std::string& name) {
+  const auto [volume_name, snapshot_name] = split_snapshot_name(name);
+  const Status status = validate_volume_name(volume_name);
+  return status && is_snapshot_name(name) ? validate_volume_name(snapshot_name, "snapshot")
+                                          : status;
 }
 
 inline std::string_view get_volume_kind(std::string_view name) {

@@ -69,6 +69,26 @@ def test_qemu_img_converts_and_compares(gateway: Gateway, sparse_image: Path) ->
     assert "identical" in run_tool("qemu-img", "compare", sparse_image, uri)
 
 
+def test_block_status_finds_the_data_in_a_large_thin_volume(
+    cluster: Cluster, start_gateway: Callable[..., Gateway]
+) -> None:
+    size = (16 << 30) + 512
+    gateway = start_gateway(cluster.create_volume(VOLUME, str(size)))
+    uri = gateway.get_uri(VOLUME)
+    handle = gateway.connect(VOLUME)
+    map_limit = 256 * MEBIBYTE
+    for offset, length in ((512, 512), (map_limit - 4096, 16384), (size - 512, 512)):
+        handle.pwrite(b"x" * length, offset)
+    handle.trim(4096, map_limit + 4096)
+    expected = [(0, 4096), (map_limit - 4096, 8192), (map_limit + 8192, 4096), (size - 512, 512)]
+
+    extents = json.loads(run_tool("nbdinfo", "--map", "--json", uri))
+    assert [(item["offset"], item["length"]) for item in extents if item["type"] == 0] == expected
+    wait_until(lambda: cluster.run_json("volume", "show", VOLUME)["used_bytes"], "data is on disk")
+    extents = json.loads(run_tool("qemu-img", "map", "--output=json", uri))
+    assert [(item["start"], item["length"]) for item in extents if item["data"]] == expected
+
+
 def test_qemu_io_verifies_patterns(gateway: Gateway) -> None:
     commands = [
         "write -P 1 0 40M",

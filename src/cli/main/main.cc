@@ -7,11 +7,11 @@
 
 int main(int argc, char** argv) {
   constexpr std::array kCommands{
-      pairstore::add_status_command,  pairstore::add_volume_commands,
-      pairstore::add_attach_command,  pairstore::add_failover_commands,
-      pairstore::add_disk_commands,   pairstore::add_check_command,
-      pairstore::add_bench_command,   pairstore::add_dev_commands,
-      pairstore::add_daemon_commands,
+      pairstore::add_status_command,    pairstore::add_volume_commands,
+      pairstore::add_snapshot_commands, pairstore::add_attach_command,
+      pairstore::add_failover_commands, pairstore::add_disk_commands,
+      pairstore::add_check_command,     pairstore::add_bench_command,
+      pairstore::add_dev_commands,      pairstore::add_daemon_commands,
   };
   pairstore::raise_descriptor_limit();
   return pairstore::run_command_line(kCommands, argc, argv);

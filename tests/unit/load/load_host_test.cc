@@ -46,6 +46,8 @@ class MemoryPoolClient final : public PoolClient {
   void zero(VolumeId id, uint64_t offset, uint64_t length, Callback<Status> on_complete) override {
     write(id, offset, Bytes(length), std::move(on_complete));
   }
+  void map_allocation(VolumeId, uint64_t, uint64_t,
+                      Callback<Result<proto::AllocationMap>>) override {}
   Task<Status> execute_command(proto::Command) override { co_return Status(); }
   Task<Result<proto::QueryResult>> query_volumes(std::string) override {
     co_return proto::QueryResult();
