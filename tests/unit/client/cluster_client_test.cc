@@ -66,7 +66,7 @@ class ClusterClientTest : public SimulatedLoopTest {
  protected:
   ErrorCode create_volume(const std::string& name, uint64_t size_bytes = kMiB,
                           const std::string& controller_name = "") {
-    const auto volume = run_task(client_.create_volume(name, size_bytes, controller_name));
+    const auto volume = run_task(client_.create_volume(name, size_bytes, {controller_name}));
     return volume ? kOk : volume.error().code;
   }
 
@@ -78,6 +78,7 @@ class ClusterClientTest : public SimulatedLoopTest {
 
 TEST_F(ClusterClientTest, CreatesOnTheNamedControllerOrTheLeastProvisionedPool) {
   pool_a_.volume_sizes["large"] = kGiB;
+  pool_b_.volume_sizes["ignored@snapshot"] = kTiB;
   EXPECT_EQ(create_volume("automatic"), kOk);
   EXPECT_EQ(create_volume("explicit", kMiB, "a"), kOk);
   EXPECT_TRUE(pool_b_.volume_sizes.contains("automatic"));
@@ -105,7 +106,7 @@ TEST_F(ClusterClientTest, NamesAreUniqueAcrossPoolsEvenIfCreatedConcurrently) {
   pool_b_.volume_sizes["existing"] = kMiB;
   EXPECT_EQ(create_volume("existing", kMiB, "a"), kAlreadyExists);
 
-  auto concurrent_creation = client_.create_volume("new", kMiB, "a");
+  auto concurrent_creation = client_.create_volume("new", kMiB, {"a"});
   size_t success_count = create_volume("new", kMiB, "b") == kOk ? 1 : 0;
   if (run_task(std::move(concurrent_creation))) ++success_count;
   EXPECT_LE(success_count, 1);

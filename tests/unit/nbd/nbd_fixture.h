@@ -27,6 +27,10 @@ class ScriptedPoolClient final : public PoolClient {
   void zero(VolumeId, uint64_t, uint64_t, Callback<Status> on_complete) override {
     requests.push_back(std::move(on_complete));
   }
+  void map_allocation(VolumeId, uint64_t, uint64_t,
+                      Callback<Result<proto::AllocationMap>>) override {
+    ++map_count;
+  }
   Task<Result<proto::QueryResult>> query_volumes(std::string) override {
     proto::QueryResult result;
     result.add_volumes()->set_id(kVolumeId);
@@ -44,6 +48,7 @@ class ScriptedPoolClient final : public PoolClient {
   std::deque<Callback<Status>> requests;
   std::string last_written_data;
   uint64_t volume_size = kGiB;
+  size_t map_count = 0;
   bool has_session = false;
 };
 

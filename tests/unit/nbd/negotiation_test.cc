@@ -6,9 +6,14 @@ namespace {
 using namespace std::string_literals;
 using enum OptionReplyType;
 
-std::string encode_info_request(const std::string& name) {
-  return std::string(view_as_text(view_struct_bytes(BigEndian<uint32_t>(name.size())))) + name +
-         "\0\0"s;
+std::string encode_string(const std::string& text) {
+  return std::string(view_as_text(view_struct_bytes(BigEndian<uint32_t>(text.size())))) + text;
+}
+
+std::string encode_info_request(const std::string& name) { return encode_string(name) + "\0\0"s; }
+
+std::string encode_context_request(const std::string& name) {
+  return encode_string(name) + "\0\0\0\1"s + encode_string("base:allocation");
 }
 
 class NegotiationTest : public NbdFixture {
@@ -27,7 +32,7 @@ class NegotiationTest : public NbdFixture {
         export_size_ = consume_struct<ExportInfo>(body).value().size.get();
       }
       client.input.erase(0, reply.length.get());
-      if (!is_info) return reply.type.get();
+      if (!is_info && reply.type.get() != kMetaContext) return reply.type.get();
     }
   }
 
@@ -59,6 +64,30 @@ TEST_F(NegotiationTest, GoRepeatsTheSizeOfInfoAndANewConnectionRefreshesIt) {
   EXPECT_EQ(export_size_, kGiB);
   exchange_option(start_handshake(), Option::kGo, encode_info_request("first"));
   EXPECT_EQ(export_size_, 2 * kGiB);
+}
+
+TEST_F(NegotiationTest, RefusesInvalidContextRequests) {
+  RawClient& client = start_handshake();
+  const std::string request = encode_context_request("first");
+  EXPECT_EQ(exchange_option(client, Option::kSetMetaContext, request), kErrorInvalid);
+  exchange_option(client, Option::kStructuredReply);
+  for (size_t length = 0; length < request.size(); ++length) {
+    EXPECT_EQ(exchange_option(client, Option::kSetMetaContext, request.substr(0, length)),
+              kErrorInvalid);
+  }
+  EXPECT_EQ(exchange_option(client, Option::kSetMetaContext, request), kAck);
+}
+
+TEST_F(NegotiationTest, BlockStatusNeedsTheContextOfTheSelectedExport) {
+  for (const auto& [context_export, expected_count] : {std::pair("second", 0), {"first", 1}}) {
+    RawClient& client = start_handshake();
+    exchange_option(client, Option::kStructuredReply);
+    exchange_option(client, Option::kSetMetaContext, encode_context_request(context_export));
+    exchange_option(client, Option::kGo, encode_info_request("first"));
+    client.send_request(Command::kBlockStatus, 512);
+    deliver_messages();
+    EXPECT_EQ(pool_.map_count, expected_count);
+  }
 }
 
 TEST_F(NegotiationTest, DisconnectsWhereTheProtocolRequiresIt) {
