@@ -17,7 +17,6 @@ struct Options {
   uint64_t fill_percent = 50;
   uint64_t overwrite_count = 4;
   bool is_skewed = false;
-  
 };
 
 Task<> fill_file_range(DiskFile& file, uint64_t begin, uint64_t end, ByteSpan data) {

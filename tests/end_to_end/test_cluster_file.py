@@ -10,7 +10,6 @@ from harness.cluster import CONTROLLERS, WATCHDOGS
 CLUSTER_FILE_TEMPLATE = """\
 version = 1
 secret_file = "cluster.key"
-key_file = "cluster.key"
 takeover.on_stale_mirror = "Offline"
 
 [[pairs]]

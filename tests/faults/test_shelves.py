@@ -109,8 +109,7 @@ def test_shelf_returns_with_old_disks(pair: IsolatedPair, load: RecordedLoad) ->
 
 @pytest.mark.parametrize("checkpoint_rate", [
     pytest.param("1", id="checkpoints-stalled"),
-    pytest.param("1G", id="checkpoints-running", marks=pytest.mark.xfail(
-        strict=True, reason="the in-place store writes one copy while the other's shelf is down")),
+    pytest.param("1G", id="checkpoints-running"),
 ])
 def test_empty_shelf_forms_no_majority_with_an_outdated_one(
         pair: IsolatedPair, load: RecordedLoad, checkpoint_rate: str) -> None:
