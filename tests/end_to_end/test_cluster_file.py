@@ -40,9 +40,10 @@ NODES_BY_ROLE = {
 def custom_cluster(unstarted_cluster, base_port):
     text = CLUSTER_FILE_TEMPLATE.format(*range(base_port, base_port + 14, 2))
     unstarted_cluster.config_path.write_text(text, encoding="utf-8-sig", newline="\r\n")
-    secret_path = unstarted_cluster.directory / "cluster.key"
-    secret_path.touch(mode=0o600)
-    secret_path.write_text("secret of the test cluster\n")
+    for name in ("cluster.key", "encryption-key"):
+        path = unstarted_cluster.directory / name
+        path.touch(mode=0o600)
+        path.write_text(f"{name} of the test cluster\n")
     return unstarted_cluster
 
 
