@@ -3,7 +3,6 @@
 #include <filesystem>
 
 #include "config/units.h"
-#include "io/condition.h"
 #include "local_shelves.h"
 #include "log_store/log_store.h"
 
@@ -117,8 +116,6 @@ void run_benchmark(const Options& options, const std::filesystem::path& director
   driver.write_sequentially();
   measure_drain(driver, disks, options);
 
-  // Hedged reads must complete before their store is destroyed.
-  runtime->run_task(sleep_for(*runtime, std::chrono::milliseconds(500)));
   const uint64_t initial_reads = disks.get_read_count();
   const Duration open_time = driver.reopen_store();
   fmt::print("open_ms={:.2f} open_reads={} ", to_milliseconds(open_time),

@@ -1,7 +1,5 @@
 #include "store_driver.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 #include <ctime>
 #include <numeric>
@@ -45,8 +43,7 @@ StoreDriver::StoreDriver(UringRuntime& runtime, DiskArray& disks, const ClusterC
 }
 
 Duration StoreDriver::reopen_store() {
-  store_.reset();
-  malloc_trim(0);  // Otherwise the open pays for consolidating the freed memory.
+  previous_store_ = std::move(store_);
   const auto start_time = std::chrono::steady_clock::now();
   store_ = create_store_({.runtime = runtime_,
                           .disks = disks_,

@@ -59,9 +59,19 @@ void measure_lookups(UringRuntime& runtime, StoreDriver& driver, const Discardin
 }
 
 void measure_takeover(UringRuntime& runtime, StoreDriver& driver, const DiscardingDisks& disks) {
-  const size_t warm_heap_bytes = mallinfo2().uordblks;
   const uint64_t initial_reads = disks.metadata_read_count;
   const Duration open_time = driver.reopen_store();
+  fmt::print("open_ms={:.2f} open_blocks={} root_bytes={} ", to_milliseconds(open_time),
+             disks.metadata_read_count - initial_reads, driver.get_root_size());
+  fmt::print("first_read_ms={:.1f} ",
+             measure_milliseconds([&] { runtime.run_task(read_randomly(driver, 1)); }));
+  fmt::print("first_checkpoint_ms={:.0f}\n",
+             measure_milliseconds([&] { driver.write_random_batch(false); }));
+}
+
+void measure_memory(StoreDriver& driver, const DiscardingDisks& disks) {
+const size_t warm_heap_bytes = mallinfo2().uordblks;
+fmt::print("close_ms={:.0f} ", measure_milliseconds([&] { driver.destroy_previous_store(); }));
   const size_t index_page_count = std::ranges::count_if(disks.page_addresses, [](const auto& page) {
     return page.first.second > 0 || get_tag_kind(page.first.first) == BlockKind::kOwnershipPage;
   });
@@ -70,12 +80,6 @@ void measure_takeover(UringRuntime& runtime, StoreDriver& driver, const Discardi
              format_rounded_size(index_page_count * kCachedBlockSize),
              format_rounded_size(disks.page_addresses.size() * kBlockSize),
              disks.written_blocks.size());
-  fmt::print("open_ms={:.2f} open_blocks={} root_bytes={} ", to_milliseconds(open_time),
-             disks.metadata_read_count - initial_reads, driver.get_root_size());
-  fmt::print("first_read_ms={:.1f} ",
-             measure_milliseconds([&] { runtime.run_task(read_randomly(driver, 1)); }));
-  fmt::print("first_checkpoint_ms={:.0f}\n",
-             measure_milliseconds([&] { driver.write_random_batch(false); }));
 }
 
 void measure_volume_operations(StoreDriver& driver) {
@@ -117,6 +121,7 @@ void run_benchmark(const Options& options) {
   measure_lookups(*runtime, driver, disks);
   disks.read_latency = kReadLatency;
   measure_takeover(*runtime, driver, disks);
+measure_memory(driver, disks);
   measure_volume_operations(driver);
 }
 
