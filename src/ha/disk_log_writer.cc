@@ -70,17 +70,20 @@ void DiskLogWriter::send_writes(size_t shelf_index) {
     ++log.pending_count;
     reservation_.send_request(shelf_index, request, payload,
                               [this, shelf_index, offset](const Result<ByteSpan>& reply) {
-                                handle_write_reply(shelf_index, offset, reply.has_value());
+                                handle_write_reply(shelf_index, offset, reply);
                               });
   }
 }
 
-void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset, bool is_success) {
+void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset,
+                                       const Result<ByteSpan>& reply) {
   ShelfLog& log = shelf_logs_[shelf_index];
   --log.pending_count;
   if (log.has_failed) return;
-  if (!is_success) {
+  const bool was_failing = std::exchange(is_failing_[shelf_index], !reply);
+  if (!reply) {
     record_probe("disk_log.write_failed");
+    if (!was_failing) logger_.log_warning("a disk log write failed: {}", reply.error().message);
     log.has_failed = true;
     return;
   }

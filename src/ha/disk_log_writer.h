@@ -12,8 +12,12 @@ namespace pairstore {
 class DiskLogWriter {
  public:
   // on_progress is called when get_durable_offset() has advanced.
-  DiskLogWriter(JournalRing& ring, ShelfReservation& reservation, Callback<> on_progress)
-      : ring_(ring), reservation_(reservation), on_progress_(std::move(on_progress)) {}
+  DiskLogWriter(JournalRing& ring, ShelfReservation& reservation, const Logger& logger,
+                Callback<> on_progress)
+      : ring_(ring),
+        reservation_(reservation),
+        logger_(logger),
+        on_progress_(std::move(on_progress)) {}
 
   void start(uint64_t start_offset);
   void stop() { is_running_ = false; }
@@ -43,10 +47,11 @@ class DiskLogWriter {
   };
 
   void send_writes(size_t shelf_index);
-  void handle_write_reply(size_t shelf_index, uint64_t end_offset, bool is_success);
+  void handle_write_reply(size_t shelf_index, uint64_t end_offset, const Result<ByteSpan>& reply);
 
   JournalRing& ring_;
   ShelfReservation& reservation_;
+  const Logger& logger_;
   Callback<> on_progress_;
   bool is_running_ = false;
   uint64_t start_offset_ = 0;
@@ -54,6 +59,7 @@ class DiskLogWriter {
   uint64_t durable_offset_ = 0;
   std::deque<uint64_t> group_end_offsets_;  // After durable_offset_.
   std::array<ShelfLog, kShelfCount> shelf_logs_;
+  std::array<bool, kShelfCount> is_failing_{};  // The last write failed, which has been logged.
 };
 
 }  // namespace pairstore

@@ -29,7 +29,7 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
       ring_(node.replica.get_ring()),
       mailbox_(mailbox),
       callbacks_(std::move(callbacks)),
-      disk_log_(ring_, mailbox.get_reservation(),
+      disk_log_(ring_, mailbox.get_reservation(), node.logger,
                 [this] {
                   advance_commit();
                   request_commit();

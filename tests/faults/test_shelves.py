@@ -143,8 +143,7 @@ def test_writes_during_repair_reach_the_returning_shelf(
     verify_without_other_shelf(pair, load)
 
 
-@pytest.mark.parametrize("disk_role", ["data", "mailbox", pytest.param(
-    "log", marks=pytest.mark.xfail(reason="a failed log write is repeated but not logged"))])
+@pytest.mark.parametrize("disk_role", ["data", "mailbox", "log"])
 def test_failed_sync_loses_no_data(
         pair: IsolatedPair, failing_disks: FailingDisks, load: RecordedLoad,
         disk_role: str) -> None:
