@@ -38,8 +38,15 @@ void run_target(std::span<const ByteSpan> messages) {
   const NbdExport volume{FuzzCluster::kVolumeName, FuzzCluster::kVolumeId, client.get()};
   const auto server = start_nbd_server(runtime, address, {volume}).value();
 
-  RawPeer peer(runtime.connect(address));
-  cluster.deliver_messages(messages, [&peer](ByteSpan message) { peer.send(message); });
+  std::optional<RawPeer> peer(runtime.connect(address));
+  cluster.deliver_messages(messages, [&peer](ByteSpan message) { peer->send(message); });
+
+  // The same bytes in one piece, from a client that disconnects with its requests in progress.
+  peer.emplace(runtime.connect(address));
+  cluster.run_until([&peer] { return peer->has_received_data(); });
+  for (const ByteSpan message : messages) peer->send(message);
+  peer.reset();
+
   RawPeer next_peer(runtime.connect(address));
   cluster.run_until([&next_peer] { return next_peer.has_received_data(); });
   PAIRSTORE_CHECK(cluster.run_task(client->query_volumes(volume.name)));
