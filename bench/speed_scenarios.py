@@ -5,7 +5,6 @@ import subprocess
 from pathlib import Path
 
 from harness.cluster import BUILD_DIRECTORY, CONTROLLERS, JsonObject
-from harness.gateway import Gateway
 from harness.waiting import wait_until
 from testbed import Figures, Scenario, Testbed
 
@@ -87,6 +86,8 @@ def measure_nbdkit_rate(testbed: Testbed, socket_path: Path) -> float:
 
 
 def measure_nbd(testbed: Testbed) -> Figures:
+    from harness.gateway import Gateway  # Only this scenario needs python3-libnbd.
+
     volumes = [testbed.cluster.create_volume(f"on-{controller}", testbed.volume_size, controller)
                for controller in CONTROLLERS]
     with Gateway(testbed.cluster, volumes) as gateway:

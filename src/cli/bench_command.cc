@@ -7,6 +7,7 @@
 
 #include "cli/bench_report.h"
 #include "cli/output.h"
+#include "config/units.h"
 
 namespace pairstore {
 namespace {
@@ -44,7 +45,6 @@ void handle_phase(LoadPhase phase, const BenchArguments& arguments) {
 }
 
 Status run_bench(const ClusterConfig& cluster, const BenchArguments& arguments) {
-  if (Status valid = validate_workload(arguments.workload); !valid) return valid;
   const Result<LoadReport> report =
       run_load(cluster, arguments.workload, should_stop,
                [&arguments](LoadPhase phase) { handle_phase(phase, arguments); });
@@ -56,6 +56,18 @@ Status run_bench(const ClusterConfig& cluster, const BenchArguments& arguments) 
   return make_error(ErrorCode::kIoError, "{} errors and {} mismatches:\n  {}",
                     statistics.error_count, statistics.mismatch_count,
                     fmt::join(statistics.failure_messages, "\n  "));
+}
+
+// Returns an option parser that sets member and validates workload, so that a bad value is a usage
+// error.
+template <typename T>
+auto make_parser(Workload& workload, T Workload::* member, Result<T> (*parse)(std::string_view)) {
+  return [&workload, member, parse](const std::string& text) -> Status {
+    const Result<T> value = parse(text);
+    if (!value) return forward_error(value);
+    workload.*member = *value;
+    return validate_workload(workload);
+  };
 }
 
 void add_volume_options(Command& command, Workload& workload) {
@@ -74,7 +86,8 @@ void add_volume_options(Command& command, Workload& workload) {
 }
 
 void add_traffic_options(Command& command, Workload& workload) {
-  command.add_duration_option("--duration", workload.duration,
+  command.add_repeated_option("--duration", "DURATION=10s",
+                              make_parser(workload, &Workload::duration, parse_duration),
                               "Length of the load; SIGINT or SIGTERM ends it early");
   command
       .add_option("--rate", workload.requests_per_second,
@@ -92,7 +105,9 @@ void add_traffic_options(Command& command, Workload& workload) {
       .add_option("--threads", workload.thread_count,
                   "Threads (0: a quarter of the cores, up to 4)")
       .set_range(0, 256);
-  command.add_size_option("--block-size", workload.block_size, "Size of each request");
+  command.add_repeated_option("--block-size", "SIZE=4K",
+                              make_parser(workload, &Workload::block_size, parse_size),
+                              "Size of each request");
   command.add_option("--read-fraction", workload.read_fraction, "Fraction of requests that read")
       .set_range(0, 1);
   command.add_flag("--sequential", workload.is_sequential, "Each host accesses consecutive blocks");
@@ -102,7 +117,8 @@ void add_traffic_options(Command& command, Workload& workload) {
       .add_option("--burst-factor", workload.burst_factor,
                   "Multiple of --rate in the first tenth of each second")
       .set_range(1, 10);
-  command.add_duration_option("--timeout", workload.timeout,
+  command.add_repeated_option("--timeout", "DURATION=30s",
+                              make_parser(workload, &Workload::timeout, parse_duration),
                               "Wait after which an unanswered request is an error");
 }
 
@@ -115,7 +131,8 @@ void add_bench_command(Command& root) {
   Workload& workload = arguments->workload;
   add_volume_options(command, workload);
   add_traffic_options(command, workload);
-  command.add_duration_option("--interval", workload.timeline_interval,
+  command.add_repeated_option("--interval", "DURATION",
+                              make_parser(workload, &Workload::timeline_interval, parse_duration),
                               "Add a timeline with this resolution to the report");
   command.add_option("--history", workload.history_path,
                      "Share 256 blocks per volume among its hosts, and record every request here");

@@ -156,12 +156,14 @@ Task<Status> delete_scratch_volumes(Runtime& runtime, const ClusterConfig& clust
     if (volume.id == 0) continue;
     proto::Command command;
     command.mutable_delete_volume()->set_name(volume.name);
-    deletions.emplace_back(volume.name, client.get_pool_client(volume.pool).execute_command(command));
+    deletions.emplace_back(volume.name,
+                           client.get_pool_client(volume.pool).execute_command(command));
   }
   std::vector<std::string> failures;
   for (auto& deletion : deletions) {
     const Status status = co_await deletion.second;
-    if (!status) failures.push_back(fmt::format("'{}' ({})", deletion.first, status.error().message));
+    if (!status)
+      failures.push_back(fmt::format("'{}' ({})", deletion.first, status.error().message));
   }
   std::ignore = co_await client.close_sessions();
   if (failures.empty()) co_return Status();

@@ -60,8 +60,11 @@ Result<Workload> resolve_workload(Workload workload, std::span<const uint64_t> r
 
   const uint64_t hosts_per_volume = divide_rounding_up(workload.host_count, volume_count);
   if (workload.queue_depth == 0) {
-    const uint64_t max_depth = std::min(min_block_count / hosts_per_volume, kMaxBufferBytes / workload.block_size / workload.host_count);
-    workload.queue_depth = std::clamp<uint64_t>(max_depth, 1, workload.is_open_loop() ? kOpenLoopQueueDepth : kClosedLoopQueueDepth);
+    const uint64_t max_depth =
+        std::min(min_block_count / hosts_per_volume,
+                 kMaxBufferBytes / workload.block_size / workload.host_count);
+    workload.queue_depth = std::clamp<uint64_t>(
+        max_depth, 1, workload.is_open_loop() ? kOpenLoopQueueDepth : kClosedLoopQueueDepth);
   }
   const uint64_t required_block_count =
       workload.is_shared() ? 1 : hosts_per_volume * workload.queue_depth;

@@ -20,7 +20,7 @@ struct Workload {
   Duration duration = std::chrono::seconds(10);
   double requests_per_second = 0;  // Of all hosts together. 0 selects a closed loop.
   double burst_factor = 1;
-  uint32_t queue_depth = 0;  // Per host. 0 selects a default.
+  uint32_t queue_depth = 0;   // Per host. 0 selects a default.
   uint32_t host_count = 0;    // 0 selects a default.
   uint32_t thread_count = 0;  // 0 selects a default.
 

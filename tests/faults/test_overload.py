@@ -53,5 +53,5 @@ def test_resends_of_500_hosts_apply_once(pair: IsolatedPair, load: RecordedLoad)
     pair.wait_for_owner(PARTNER)
     pair.kill_nodes(OWNER)
     load.wait_for_writes(count=3000)
-    assert pair.get_pool()["duplicate_request_count"] > 0
     assert load.verify()["resend_count"] >= 500
+    assert pair.get_pool()["duplicate_request_count"] > 0

@@ -1,0 +1,79 @@
+"""`pairstore bench` verifies what it reads, and destroys nothing by default."""
+
+import json
+import subprocess
+from pathlib import Path
+from typing import Callable
+
+import pytest
+
+from harness.bench_process import BenchProcess
+from harness.cluster import REPOSITORY_ROOT, Cluster
+from harness.gateway import Gateway
+
+SHORT_RUN = ("bench", "--duration", "300ms")
+
+
+def assert_no_scratch_volumes(cluster: Cluster) -> None:
+    assert "bench-" not in cluster.run("volume", "list").stdout
+
+
+def test_default_run_uses_scratch_volumes_on_every_pool(cluster: Cluster) -> None:
+    output = cluster.run(*SHORT_RUN).stdout
+    assert all(pool["name"] in output for pool in cluster.get_pools())
+    assert "0 errors, 0 mismatches" in output
+    assert_no_scratch_volumes(cluster)
+    cluster.wait_for_pools(session_count=0)
+
+
+def test_signal_ends_the_load_with_a_report(cluster: Cluster) -> None:
+    with BenchProcess(cluster, duration="1h", rate=0.001, read_fraction=0.5, size="1M") as load:
+        assert load.stop()["verified_block_count"] == 512
+    assert_no_scratch_volumes(cluster)
+
+
+def test_volume_with_other_data_needs_overwrite(
+        cluster: Cluster, start_gateway: Callable[..., Gateway]) -> None:
+    volume = cluster.create_volume("records", size="8M")
+    handle = start_gateway(volume).connect(volume)
+    offset = (8 << 20) - 512
+    handle.pwrite(b"x" * 512, offset)
+    refusal = cluster.run(*SHORT_RUN, volume, "--size", "1M", expected_status=1)
+    assert "--overwrite" in refusal.stderr
+    assert handle.pread(8 << 20, 0) == bytes(offset) + b"x" * 512
+    cluster.run(*SHORT_RUN, volume, "--overwrite")
+    cluster.run(*SHORT_RUN, volume, "--read-fraction", "0.5", "--no-prefill")
+
+
+def test_mismatch_gives_exit_status_1(
+        cluster: Cluster, start_gateway: Callable[..., Gateway]) -> None:
+    volume = cluster.create_volume("scratch", size="1M")
+    with BenchProcess(cluster, volume, duration="1h", rate=10, read_fraction=1) as load:
+        start_gateway(volume).connect(volume).pwrite(bytes(512), 8192)
+        assert "offset 8192 holds version 0" in load.stop(expected_status=1)["failures"][0]
+
+
+def test_history_does_not_replace_another_file(cluster: Cluster) -> None:
+    contents = cluster.config_path.read_text()
+    cluster.run(*SHORT_RUN, "--history", cluster.config_path, expected_status=1)
+    assert cluster.config_path.read_text() == contents
+
+
+def test_invalid_options_are_named(cluster: Cluster) -> None:
+    for option, value, status in [
+        ("--block-size", "1000", 2), ("--duration", "0s", 2), ("--read-fraction", "30", 2),
+        ("--interval", "1ns", 2), ("--size", "512", 1),
+    ]:
+        assert option in cluster.run("bench", option, value, expected_status=status).stderr
+    assert_no_scratch_volumes(cluster)
+
+
+@pytest.mark.parametrize("scenario", ["kill", "saturation"])
+def test_benchmark_script_reports_the_headline_figures(scenario: str, tmp_path: Path) -> None:
+    output = subprocess.check_output([
+        REPOSITORY_ROOT / "bench" / "run.py", scenario, "--json", "--trials=1", "--duration=1",
+        "--volume-size=8M", "--up-options=--journal-size=32M", f"--directory={tmp_path}",
+        f"--journal-directory={tmp_path}"])
+    rates = [row for row in json.loads(output)["results"] if row["figure"].endswith("writes/s")]
+    assert rates[0]["values"][0] > 0
+    assert not list(tmp_path.iterdir())
