@@ -34,9 +34,9 @@ class StoreDriver {
               StoreFactory create_store, uint64_t block_count);
 
   // Opens the last root in a new store, and returns the time that this takes. The previous store
-// stays allocated: as in a takeover, the new one must not pay for the freeing of its memory.
-Duration reopen_store();
-void destroy_previous_store() { previous_store_.reset(); }
+  // stays allocated: as in a takeover, the new one must not pay for the freeing of its memory.
+  Duration reopen_store();
+  void destroy_previous_store() { previous_store_.reset(); }
   void write_sequentially();
   // Commits one batch of kBatchBlocks random writes, and returns the count of distinct blocks.
   uint64_t write_random_batch(bool is_skewed);
@@ -75,7 +75,7 @@ void destroy_previous_store() { previous_store_.reset(); }
   bool is_checkpoint_requested_ = false;
   uint64_t extra_commit_count_ = 0;
   std::unique_ptr<Store> previous_store_;
-std::unique_ptr<Store> store_;
+  std::unique_ptr<Store> store_;
 };
 
 }  // namespace pairstore

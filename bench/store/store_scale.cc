@@ -70,8 +70,8 @@ void measure_takeover(UringRuntime& runtime, StoreDriver& driver, const Discardi
 }
 
 void measure_memory(StoreDriver& driver, const DiscardingDisks& disks) {
-const size_t warm_heap_bytes = mallinfo2().uordblks;
-fmt::print("close_ms={:.0f} ", measure_milliseconds([&] { driver.destroy_previous_store(); }));
+  const size_t warm_heap_bytes = mallinfo2().uordblks;
+  fmt::print("close_ms={:.0f} ", measure_milliseconds([&] { driver.destroy_previous_store(); }));
   const size_t index_page_count = std::ranges::count_if(disks.page_addresses, [](const auto& page) {
     return page.first.second > 0 || get_tag_kind(page.first.first) == BlockKind::kOwnershipPage;
   });
@@ -121,7 +121,7 @@ void run_benchmark(const Options& options) {
   measure_lookups(*runtime, driver, disks);
   disks.read_latency = kReadLatency;
   measure_takeover(*runtime, driver, disks);
-measure_memory(driver, disks);
+  measure_memory(driver, disks);
   measure_volume_operations(driver);
 }
 
