@@ -22,7 +22,7 @@ enum class ErrorCode : uint8_t {
   kUnavailable = 10,
   kTimeout = 11,
   kNotOwner = 12,             // This controller does not serve the pool now.
-  kReservationConflict = 13,  // The disk is reserved under another epoch.
+  kReservationConflict = 13,  // Another host writes the volume, or another epoch the disk.
   kSessionExpired = 14,       // The client ID or the shelf session token is unknown.
   kFenced = 15,               // A newer incarnation of this client has replaced it.
   kStaleRequest = 16,         // The client has already reported a reply to this request ID.

@@ -98,9 +98,13 @@ class SessionClient final : public PoolClient {
     bool is_idle = co_await dispatcher_.wait_until_idle(timeout);
     // A named session stays until its successor fences it or it expires, because it is the evidence
     // with which the pool refuses a new session to an earlier incarnation.
-    if (is_idle && dispatcher_.is_session_ready() && options_.instance_name.empty()) {
+    if (is_idle && dispatcher_.is_session_ready()) {
       proto::Command command;
-      command.mutable_close_session();
+      if (options_.instance_name.empty()) {
+        command.mutable_close_session();
+      } else {
+        command.mutable_access()->mutable_release_claims();
+      }
       dispatcher_.set_session(get_statistics().client_id, /*is_ready=*/false);
       const auto exchange =
           exchange_message(HostOpcode::kCommand, command.SerializeAsString(), Purpose::kSession);
@@ -178,11 +182,13 @@ class SessionClient final : public PoolClient {
     request.set_instance_name(options_.instance_name);
     request.set_incarnation(incarnation_);
     request.set_expired_client_id(get_statistics().client_id);
+    request.set_first_client_id(first_client_id_);
     dispatcher_.set_session(0, /*is_ready=*/false);
     const auto reply = co_await exchange_message(HostOpcode::kOpenSession,
                                                  request.SerializeAsString(), Purpose::kSession);
     const auto grant = parse_reply<proto::SessionGrant>(reply);
     if (!grant) co_return forward_error(grant);
+    if (first_client_id_ == 0) first_client_id_ = grant->client_id();
 
     if (!options_.instance_name.empty()) {
       dispatcher_.set_session(grant->client_id(), /*is_ready=*/false);
@@ -199,6 +205,7 @@ class SessionClient final : public PoolClient {
   Clock& clock_;
   PoolClientOptions options_;
   uint64_t incarnation_;
+  ClientId first_client_id_ = 0;
   RequestDispatcher dispatcher_;
   Condition session_condition_;
   bool is_session_started_ = false;
@@ -206,6 +213,14 @@ class SessionClient final : public PoolClient {
 };
 
 }  // namespace
+
+Task<Status> PoolClient::attach_volume(VolumeId volume_id, bool is_forced) {
+  proto::Command command;
+  auto& attachment = *command.mutable_access()->mutable_attach_volume();
+  attachment.set_volume_id(volume_id);
+  attachment.set_is_forced(is_forced);
+  return execute_command(command);
+}
 
 std::unique_ptr<PoolClient> create_pool_client(Runtime& runtime, const PoolLocator& pool,
                                                PoolClientOptions options) {

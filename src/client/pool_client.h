@@ -57,12 +57,15 @@ class PoolClient {
 
   // A coroutine that has awaited one of these tasks may destroy the client.
   virtual Task<Status> execute_command(proto::Command command) = 0;
+  // Takes the volume's writer claim, which the first write would otherwise do. is_forced fences the
+  // claim's holder.
+  Task<Status> attach_volume(VolumeId volume_id, bool is_forced);
   // An empty volume_name selects every volume. Opens no session, and so fences nothing.
   virtual Task<Result<proto::QueryResult>> query_volumes(std::string volume_name) = 0;
   // Optional: the first request that needs a session opens it.
   virtual Task<Status> open_session() = 0;
-  // Waits for unfinished requests and then frees the session, within timeout in total. Requests
-  // that are still unfinished, and later ones, fail with kCancelled.
+  // Waits for unfinished requests and then frees the session and its writer claims, within timeout
+  // in total. Requests that are still unfinished, and later ones, fail with kCancelled.
   virtual Task<Status> close_session(Duration timeout) = 0;
 
   [[nodiscard]] virtual PoolClientStatistics get_statistics() const = 0;

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "config/principal.h"
 #include "config/settings.h"
 #include "io/network.h"
 
@@ -57,6 +58,8 @@ struct PairConfig {
 struct ClusterConfig {
   std::string secret;    // Contents of the secret file.
   std::string key_file;  // Path of the file whose contents wrap the pools' encryption keys.
+  // Not the administrator if this is a host file. secret is then the host's handshake key.
+  Principal principal;
   Settings settings;
   std::vector<PairConfig> pairs;
 };

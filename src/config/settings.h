@@ -67,6 +67,13 @@ struct Settings {
     bool enabled = true;
   } encryption;
 
+  // Limits on the connections of hosts to one pool on one controller.
+  struct Connections {
+    // Of all registered hosts together. The administrator may have as many again.
+    uint64_t max_count = 8192;
+    uint64_t max_count_per_host = 256;
+  } connections;
+
   struct Session {
     // Silence after which a client's entry is removed from the duplicate table.
     Duration expiry = std::chrono::hours(1);

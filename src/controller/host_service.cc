@@ -1,5 +1,7 @@
 #include "controller/host_service.h"
 
+#include "controller/refusal_audit.h"
+
 namespace pairstore {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr uint64_t kMaxBytesPerConnection = 16 * kMiB;
 // Beyond this total, each connection is held to kMinBytesPerConnection.
 constexpr uint64_t kMaxTotalBytes = 256 * kMiB;
 constexpr uint64_t kMinBytesPerConnection = 256 * kKiB;
+// Frees the connection slots and buffers of hosts that have vanished or do not read.
+constexpr int kSilentTimeoutsBeforeClose = 30;
 
 uint64_t get_held_bytes(const HostRequest& request) {
   switch (request.opcode) {
@@ -36,15 +40,17 @@ void send_reply_frame(Connection& connection, const HostRequest& request,
 
 }  // namespace
 
-HostService::HostService(Clock& clock, const Settings::Detection& settings)
-    : settings_(settings),
-      relays_(clock, settings),
-      tick_timer_(clock, settings.heartbeat_interval, [this] { handle_tick(); }) {}
+HostService::HostService(Clock& clock, const PoolLocator& pool)
+    : pool_name_(pool.get_pool().name),
+      settings_(pool.get_settings().detection),
+      relays_(clock, settings_),
+      tick_timer_(clock, settings_.heartbeat_interval, [this] { handle_tick(); }) {}
 
-void HostService::add_connection(std::unique_ptr<Connection> connection, bool is_relayed) {
+void HostService::add_connection(std::unique_ptr<Connection> connection, bool is_relayed,
+                                 ConnectionSlot slot) {
   const uint64_t connection_id = ++last_connection_id_;
-  Host& host =
-      hosts_[connection_id] = {.connection = std::move(connection), .is_relayed = is_relayed};
+  Host& host = hosts_[connection_id] = {
+      .connection = std::move(connection), .slot = std::move(slot), .is_relayed = is_relayed};
   host.connection->set_callbacks({
       .on_frame = [this, connection_id, &host](
                       FrameType type,
@@ -85,6 +91,9 @@ void HostService::send_reply(const RequestContext& context, const Result<ByteSpa
   if (entry == hosts_.end()) return;
   Host& host = entry->second;
   host.held_bytes -= held_bytes;
+  if (!result) {
+    audit_refusal(pool_name_, host.connection->get_principal(), context.request, result.error());
+  }
   send_reply_frame(*host.connection, context.request, result, committed_lsn);
   update_flow_control(host);
 }
@@ -111,8 +120,12 @@ void HostService::handle_frame(uint64_t connection_id, Host& host, FrameType typ
     host.held_bytes += get_held_bytes(*request);
     total_held_bytes_ += get_held_bytes(*request);
   }
-  if (server_ != nullptr)
-    server_->handle_request({.connection_id = connection_id, .request = *request}, body);
+  if (server_ != nullptr) {
+    server_->handle_request({.connection_id = connection_id,
+                             .request = *request,
+                             .credential_id = host.connection->get_principal().credential_id},
+                            body);
+  }
   update_flow_control(host);
 }
 
@@ -148,6 +161,9 @@ void HostService::handle_tick() {
     }
     if (!host.is_relayed && !host.silence.has_exceeded(settings_.host_timeout)) ++host_count_;
   }
+  std::erase_if(hosts_, [this](const auto& entry) {
+    return entry.second.silence.has_exceeded(kSilentTimeoutsBeforeClose * settings_.host_timeout);
+  });
 }
 
 }  // namespace pairstore

@@ -11,9 +11,9 @@ namespace pairstore {
 // It bounds the memory of requests and replies by not reading from connections that hold too much.
 class HostService final : public HostFrontEnd {
  public:
-  HostService(Clock& clock, const Settings::Detection& settings);
+  HostService(Clock& clock, const PoolLocator& pool);
 
-  void add_connection(std::unique_ptr<Connection> connection, bool is_relayed);
+  void add_connection(std::unique_ptr<Connection> connection, bool is_relayed, ConnectionSlot slot);
   [[nodiscard]] RelayService& get_relays() { return relays_; }
 
   void start_serving(PoolServer& server, const proto::OwnerAnnouncement& announcement) override;
@@ -27,6 +27,7 @@ class HostService final : public HostFrontEnd {
  private:
   struct Host {
     std::unique_ptr<Connection> connection;
+    ConnectionSlot slot;
     bool is_relayed = false;
     bool is_paused = false;
     uint64_t held_bytes = 0;  // By unanswered requests.
@@ -39,6 +40,7 @@ class HostService final : public HostFrontEnd {
   void send_announcement(const Host& host) const;
   void handle_tick();
 
+  const std::string& pool_name_;
   const Settings::Detection& settings_;
   RelayService relays_;
   PoolServer* server_ = nullptr;

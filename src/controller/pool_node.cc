@@ -1,5 +1,6 @@
 #include "controller/pool_node.h"
 
+#include "base/audit.h"
 #include "controller/admin_service.h"
 #include "controller/host_service.h"
 #include "protocol/endpoints.h"
@@ -12,7 +13,11 @@ class Services {
  public:
   Services(Runtime& runtime, Network& link_network, const PoolNodeOptions& options,
            JournalRegion& journal)
-      : hosts_(runtime, options.pool.get_settings().detection),
+      : runtime_(runtime),
+        link_network_(link_network),
+        partner_endpoint_(get_link_endpoint(options.pool, 1 - options.controller_index)),
+        connection_limiter_(options.pool.get_settings().connections),
+        hosts_(runtime, options.pool),
         coordinator_({.runtime = runtime,
                       .link_network = link_network,
                       .pool = options.pool,
@@ -39,11 +44,8 @@ class Services {
  private:
   void accept_connection(Service service, bool is_link, std::unique_ptr<Connection> connection) {
     PartnerMonitor& partner = coordinator_.get_partner();
-    if (service == Service::kHost) {
-      hosts_.add_connection(std::move(connection), /*is_relayed=*/is_link);
-    } else if (service == Service::kRelay && !is_link) {
-      hosts_.get_relays().add_relay(std::move(connection),
-                                    partner.connect_to_partner(Service::kHost));
+    if (service == Service::kHost || (service == Service::kRelay && !is_link)) {
+      accept_host(service, is_link, std::move(connection));
     } else if (service == Service::kAdmin && !is_link) {
       admin_.add_connection(std::move(connection));
     } else if (service == Service::kWatchdog && !is_link) {
@@ -59,6 +61,32 @@ class Services {
     }
   }
 
+  void accept_host(Service service, bool is_link, std::unique_ptr<Connection> connection) {
+    const Principal principal = connection->get_principal();
+    const Result<ConnectionSlot> slot = connection_limiter_.acquire_slot(principal);
+    if (!slot) {
+      record_audit_event({.pool_name = partner_endpoint_.pool_name,
+                          .user_name = principal.host_name,
+                          .action = "connect",
+                          .result = forward_error(slot)});
+      connection->close_with_error(slot.error());
+    } else if (service == Service::kHost) {
+      hosts_.add_connection(std::move(connection), /*is_relayed=*/is_link, *slot);
+    } else {
+      // The partner must see the host's principal, not this controller's.
+      Endpoint endpoint = partner_endpoint_;
+      endpoint.principal = principal;
+      endpoint.secret = derive_handshake_key(endpoint.secret, principal);
+      hosts_.get_relays().add_relay(
+          std::move(connection), open_connection(runtime_, link_network_, endpoint, Service::kHost),
+          *slot);
+    }
+  }
+
+  Runtime& runtime_;
+  Network& link_network_;
+  Endpoint partner_endpoint_;
+  ConnectionLimiter connection_limiter_;
   HostService hosts_;
   Coordinator coordinator_;
   AdminService admin_;

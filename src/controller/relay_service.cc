@@ -16,10 +16,11 @@ RelayService::RelayService(Clock& clock, const Settings::Detection& settings)
             [&](const Relay& relay) { return relay.silence.has_exceeded(settings.host_timeout); });
       }) {}
 
-void RelayService::add_relay(std::unique_ptr<Connection> host,
-                             std::unique_ptr<Connection> partner) {
+void RelayService::add_relay(std::unique_ptr<Connection> host, std::unique_ptr<Connection> partner,
+                             ConnectionSlot slot) {
   record_probe("relay.opened");
-  relays_.push_front({.host = std::move(host), .partner = std::move(partner)});
+  relays_.push_front(
+      {.host = std::move(host), .partner = std::move(partner), .slot = std::move(slot)});
   const auto relay = relays_.begin();
   forward_frames(relay, *relay->host, *relay->partner);
   forward_frames(relay, *relay->partner, *relay->host);

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "config/settings.h"
+#include "controller/connection_limiter.h"
 #include "io/periodic_timer.h"
 #include "protocol/connection.h"
 
@@ -14,13 +15,15 @@ class RelayService {
  public:
   RelayService(Clock& clock, const Settings::Detection& settings);
 
-  void add_relay(std::unique_ptr<Connection> host, std::unique_ptr<Connection> partner);
+  void add_relay(std::unique_ptr<Connection> host, std::unique_ptr<Connection> partner,
+                 ConnectionSlot slot);
   [[nodiscard]] size_t get_relay_count() const { return relays_.size(); }
 
  private:
   struct Relay {
     std::unique_ptr<Connection> host;
     std::unique_ptr<Connection> partner;
+    ConnectionSlot slot;
     SilenceDetector silence;
   };
 

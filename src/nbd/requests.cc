@@ -32,6 +32,8 @@ ErrorNumber get_error_number(Command command, ErrorCode code) {
       return command == Command::kWrite || command == Command::kWriteZeroes ? ErrorNumber::kNoSpace
                                                                             : ErrorNumber::kInvalid;
     case ErrorCode::kReadOnly:
+    case ErrorCode::kPermissionDenied:
+    case ErrorCode::kReservationConflict:
       return ErrorNumber::kNotPermitted;
     case ErrorCode::kNoSpace:
       return ErrorNumber::kNoSpace;

@@ -1,9 +1,12 @@
 #include "pool/pool_server.h"
 
+#include "pool/host_guard.h"
+
 namespace pairstore {
 
 PoolServer::PoolServer(Dependencies dependencies)
-    : cipher_(dependencies.key),
+    : state_(dependencies.state),
+      cipher_(dependencies.key),
       replies_(dependencies.replication, dependencies.reply_sink),
       writer_(dependencies.state, dependencies.replication, dependencies.epoch,
               [this] { checkpointer_.handle_seal(); }),
@@ -60,9 +63,22 @@ Status PoolServer::validate_request(const HostRequest& request, ByteSpan payload
 }
 
 void PoolServer::handle_request(const RequestContext& context, ByteSpan payload) {
-  write_path_.record_client_activity(context.request.client_id);
   const HostOpcode opcode = context.request.opcode;
-  if (opcode == HostOpcode::kRead || opcode == HostOpcode::kWrite || opcode == HostOpcode::kZero) {
+  if (context.credential_id != kAdministratorCredentialId) {
+    if (const Status status = check_sender(state_, context); !status) {
+      if (opcode == HostOpcode::kKeepalive) return;
+      replies_.send_read_reply(context, forward_error(status), state_.get_read_barrier_offset());
+      return;
+    }
+  }
+  if (opcode != HostOpcode::kOpenSession && opcode != HostOpcode::kQuery) {
+    write_path_.record_client_activity(context.request.client_id);
+  }
+  const bool is_write = opcode == HostOpcode::kWrite || opcode == HostOpcode::kZero;
+  // A request that will be refused must not use the volume's allowance.
+  if ((is_write || opcode == HostOpcode::kRead) &&
+      state_.get_access().check_mapping(context.credential_id, context.request.volume_id,
+                                        is_write)) {
     throttle_.submit_request(context, payload);
   } else {
     dispatch_request(context, payload);

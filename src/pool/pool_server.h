@@ -38,6 +38,7 @@ class PoolServer {
  private:
   void dispatch_request(const RequestContext& context, ByteSpan payload);
 
+  const PoolState& state_;
   BlockCipher cipher_;
   ReplyQueue replies_;
   JournalWriter writer_;

@@ -14,12 +14,6 @@ Status make_malformed_record_error(const Record& record) {
   return make_error(ErrorCode::kCorruption, "journal record {} is malformed", record.header.lsn);
 }
 
-Status add_operations(const VolumeCatalog::Operations& operations, IndexGeneration& index) {
-  if (!operations) return forward_error(operations);
-  for (const VolumeOperation& operation : *operations) index.add_volume_operation(operation);
-  return {};
-}
-
 }  // namespace
 
 Status PoolState::load_checkpoint(ByteSpan metadata) {
@@ -32,6 +26,7 @@ Status PoolState::load_checkpoint(ByteSpan metadata) {
   }
   catalog_.load(*message);
   sessions_.load(*message);
+  if (Status status = access_.load(message->access()); !status) return status;
   generations_.clear();
   generations_.push_back({.begin_offset = ring_.get_tail().offset});
   checkpoint_metadata_ = view_as_text(metadata);
@@ -95,6 +90,7 @@ Status PoolState::apply_block_record(const Record& record) {
   if (!catalog_.check_write_range(header.volume_id, header.volume_offset, header.length)) {
     return make_malformed_record_error(record);
   }
+  access_.record_write(header.client_id, header.volume_id);
   Generation& generation = generations_.back();
   const uint64_t first_sector = header.volume_offset / kSectorSize;
   const uint64_t sector_count = header.length / kSectorSize;
@@ -118,7 +114,7 @@ Status PoolState::apply_command(const Record& record) {
     case proto::JournalCommand::kOpenSession:
       return sessions_.open_session(command->open_session(), record.header.epoch);
     case proto::JournalCommand::kExpireClientId:
-      sessions_.close_session(command->expire_client_id());
+      close_session(command->expire_client_id(), /*keeps_claims=*/true);
       return {};
     case proto::JournalCommand::OPERATION_NOT_SET:
       break;
@@ -127,36 +123,78 @@ Status PoolState::apply_command(const Record& record) {
 }
 
 Status PoolState::apply_host_command(const proto::Command& command, ClientId client_id) {
-  IndexGeneration& index = generations_.back().index;
-  if (is_volume_operation(command) && index.has_data()) {
+  if (is_volume_operation(command) && generations_.back().index.has_data()) {
     return make_error(ErrorCode::kCorruption, "a volume operation lacks its boundary record");
   }
   switch (command.operation_case()) {
     case proto::Command::kFenceEarlierSessions:
-      sessions_.fence_earlier_sessions(client_id);
+      for (const ClientId fenced_id : sessions_.fence_earlier_sessions(client_id)) {
+        access_.end_session(fenced_id, /*keeps_claims=*/true);
+      }
       return {};
     case proto::Command::kCloseSession:
-      sessions_.close_session(client_id);
+      close_session(client_id, command.close_session().keeps_claims());
       return {};
+    case proto::Command::kAccess:
+      return access_.apply_command(command.access(), client_id);
     case proto::Command::kCreateVolume:
-      return catalog_.create_volume(command.create_volume());
+      return create_volume(command.create_volume());
     case proto::Command::kResizeVolume:
       return catalog_.resize_volume(command.resize_volume());
     case proto::Command::kSetVolumeLimits:
       return catalog_.set_limits(command.set_volume_limits());
     case proto::Command::kDeleteVolume:
-      return add_operations(catalog_.delete_volume(command.delete_volume()), index);
+      return delete_volume(command);
     case proto::Command::kCloneVolume:
-      return add_operations(catalog_.clone_volume(command.clone_volume()), index);
+      return add_operations(catalog_.clone_volume(command.clone_volume()));
     case proto::Command::kCreateSnapshot:
       record_probe("snapshot.applied");
-      return add_operations(catalog_.create_snapshot(command.create_snapshot()), index);
+      return add_operations(catalog_.create_snapshot(command.create_snapshot()));
     case proto::Command::kRestoreSnapshot:
-      return add_operations(catalog_.restore_snapshot(command.restore_snapshot()), index);
+      return restore_snapshot(command);
     case proto::Command::OPERATION_NOT_SET:
       break;
   }
   return make_error(ErrorCode::kInvalidArgument, "this release does not know the command");
+}
+
+Status PoolState::create_volume(const proto::Command::CreateVolume& command) {
+  Status status = catalog_.create_volume(command);
+  if (status) access_.set_shared(catalog_.find_by_name(command.name())->id(), command.is_shared());
+  return status;
+}
+
+Status PoolState::delete_volume(const proto::Command& command) {
+  Status status = access_.check_unclaimed(command.delete_volume().name());
+  if (!status && !command.is_forced()) return status;
+  return add_operations(catalog_.delete_volume(command.delete_volume()));
+}
+
+Status PoolState::restore_snapshot(const proto::Command& command) {
+  const auto& volume_names = command.restore_snapshot().volume_names();
+  for (const std::string& name : volume_names) {
+    if (Status status = access_.check_unclaimed(name); !status && !command.is_forced()) {
+      return status;
+    }
+  }
+  Status status = add_operations(catalog_.restore_snapshot(command.restore_snapshot()));
+  if (!status) return status;
+  for (const std::string& name : volume_names) access_.fence_registered_writer(name);
+  return {};
+}
+
+Status PoolState::add_operations(const VolumeCatalog::Operations& operations) {
+  if (!operations) return forward_error(operations);
+  for (const VolumeOperation& operation : *operations) {
+    if (operation.source_id == 0) access_.remove_volume(operation.target_id);
+    generations_.back().index.add_volume_operation(operation);
+  }
+  return {};
+}
+
+void PoolState::close_session(ClientId client_id, bool keeps_claims) {
+  sessions_.close_session(client_id);
+  access_.end_session(client_id, keeps_claims);
 }
 
 void PoolState::seal_generation(const JournalPosition& end) {
@@ -164,6 +202,7 @@ void PoolState::seal_generation(const JournalPosition& end) {
   metadata.set_format_version(kMetadataFormatVersion);
   catalog_.save(metadata);
   sessions_.save(metadata);
+  access_.save(*metadata.mutable_access());
   generations_.back().end = end;
   generations_.back().metadata = metadata.SerializeAsString();
   generations_.push_back({.begin_offset = end.offset});

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "pool/access_control.h"
 #include "pool/index_generation.h"
 #include "pool/session_table.h"
 #include "pool/volume_catalog.h"
@@ -24,6 +25,9 @@ struct Generation {
 class PoolState {
  public:
   explicit PoolState(JournalRing& ring) : ring_(ring) {}
+  PoolState(const PoolState&) = delete;
+  PoolState& operator=(const PoolState&) = delete;
+  ~PoolState() = default;
 
   // Starts from the checkpoint at the ring's tail. metadata is empty for a new pool.
   Status load_checkpoint(ByteSpan metadata);
@@ -39,6 +43,8 @@ class PoolState {
   [[nodiscard]] JournalRing& get_ring() const { return ring_; }
   [[nodiscard]] const VolumeCatalog& get_catalog() const { return catalog_; }
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
+  [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
+  [[nodiscard]] const AccessControl& get_access() const { return access_; }
   // Oldest first. The last one is open, and the others are sealed.
   [[nodiscard]] const std::deque<Generation>& get_generations() const { return generations_; }
   [[nodiscard]] const std::string& get_checkpoint_metadata() const { return checkpoint_metadata_; }
@@ -52,11 +58,17 @@ class PoolState {
   Status apply_block_record(const Record& record);
   Status apply_command(const Record& record);
   Status apply_host_command(const proto::Command& command, ClientId client_id);
+  Status create_volume(const proto::Command::CreateVolume& command);
+  Status delete_volume(const proto::Command& command);
+  Status restore_snapshot(const proto::Command& command);
+  Status add_operations(const VolumeCatalog::Operations& operations);
+  void close_session(ClientId client_id, bool keeps_claims);
   void seal_generation(const JournalPosition& end);
 
   JournalRing& ring_;
   VolumeCatalog catalog_;
   SessionTable sessions_;
+  AccessControl access_{catalog_, sessions_};
   std::deque<Generation> generations_{1};
   std::string checkpoint_metadata_;
   uint64_t allocation_bytes_ = 0;

@@ -3,6 +3,7 @@
 #include "pool/allocation_map.h"
 #include "pool/sector_reader.h"
 #include "protocol/frame.h"
+#include "protocol/volume_rules.h"
 
 namespace pairstore {
 
@@ -45,19 +46,19 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
                              0);
     return;
   }
-  const auto& volumes = state_.get_catalog().get_volumes();
-  const auto [first, last] = query->volume_name().empty()
-                                 ? std::pair(volumes.begin(), volumes.end())
-                                 : volumes.equal_range(query->volume_name());
+  const AccessControl& access = state_.get_access();
+  const bool is_administrator = context.credential_id == kAdministratorCredentialId;
   proto::QueryResult result;
-  for (const auto& [name, volume] : std::ranges::subrange(first, last)) {
-    proto::VolumeInfo& info = *result.add_volumes();
-    info.set_id(volume.id());
-    info.set_name(name);
-    info.set_snapshot_unix_time(volume.snapshot_unix_time());
-    *info.mutable_limits() = volume.limits();
-    info.set_size_bytes(volume.size_bytes());
-    info.set_used_bytes(store_.get_volume_used_bytes(volume.id()));
+  if (is_administrator && query->selects_hosts()) {
+    for (const auto& [name, host] : access.get_hosts().get_records()) *result.add_hosts() = host;
+  } else {
+    const auto volumes =
+        is_administrator
+            ? state_.get_catalog().select_volumes(query->volume_name())
+            : access.select_mapped_volumes(context.credential_id, query->volume_name());
+    for (const Volume& volume : volumes) {
+      *result.add_volumes() = describe_volume(volume, context.credential_id);
+    }
   }
   replies_.send_read_reply(context, view_as_bytes(result.SerializeAsString()),
                            state_.get_read_barrier_offset());
@@ -65,13 +66,35 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
 
 const Volume* ReadPath::find_readable_volume(const RequestContext& context) {
   const HostRequest& request = context.request;
-  const Status session = state_.get_sessions().check_session(request.client_id);
-  const auto volume = session ? state_.get_catalog().check_read_range(
-                                    request.volume_id, request.offset, request.length)
-                              : forward_error(session);
+  Status status = state_.get_sessions().check_session(request.client_id);
+  if (status) {
+    status = state_.get_access().check_mapping(context.credential_id, request.volume_id,
+                                               /*is_write=*/false);
+  }
+  const auto volume = status ? state_.get_catalog().check_read_range(request.volume_id,
+                                                                     request.offset, request.length)
+                             : forward_error(status);
   if (volume) return *volume;
   replies_.send_read_reply(context, forward_error(volume), state_.get_read_barrier_offset());
   return nullptr;
+}
+
+proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,
+                                            CredentialId credential_id) const {
+  const AccessControl& access = state_.get_access();
+  proto::VolumeInfo info;
+  info.set_id(volume.id());
+  info.set_name(volume.name());
+  info.set_snapshot_unix_time(volume.snapshot_unix_time());
+  *info.mutable_limits() = volume.limits();
+  info.set_size_bytes(volume.size_bytes());
+  info.set_used_bytes(store_.get_volume_used_bytes(volume.id()));
+  info.set_is_read_only(is_snapshot_name(volume.name()) ||
+                        !access.check_mapping(credential_id, volume.id(), /*is_write=*/true));
+  if (credential_id == kAdministratorCredentialId) {
+    *info.mutable_access() = access.describe_volume(volume.id());
+  }
+  return info;
 }
 
 Task<> ReadPath::send_allocation_map(RequestContext context) {

@@ -19,8 +19,10 @@ class ReadPath {
   void handle_query(const RequestContext& context, ByteSpan payload);
 
  private:
-  // Returns null, after answering the request, if its session or range is invalid.
+  // Returns null, after answering the request, if its session, mapping or range is invalid.
   const Volume* find_readable_volume(const RequestContext& context);
+  [[nodiscard]] proto::VolumeInfo describe_volume(const Volume& volume,
+                                                  CredentialId credential_id) const;
   Task<> send_allocation_map(RequestContext context);
 
   PoolState& state_;

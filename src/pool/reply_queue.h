@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/error.h"
+#include "config/principal.h"
 #include "pool/replication.h"
 #include "protocol/host_protocol.h"
 #include "store/store.h"
@@ -15,6 +16,7 @@ namespace pairstore {
 struct RequestContext {
   uint64_t connection_id;
   HostRequest request;
+  CredentialId credential_id;  // Of the connection's principal.
 };
 
 // Returns the blocks that the request touches.

@@ -19,7 +19,8 @@ void SessionTable::load(const proto::PoolMetadata& metadata) {
   sessions_.clear();
   last_client_id_ = metadata.last_client_id();
   for (const auto& entry : metadata.sessions()) {
-    sessions_[entry.client_id()] = {.instance_name = entry.instance_name(),
+    sessions_[entry.client_id()] = {.owner = {entry.credential_id(), entry.first_client_id()},
+                                    .instance_name = entry.instance_name(),
                                     .incarnation = entry.incarnation(),
                                     .is_fenced = entry.is_fenced(),
                                     .first_unanswered = entry.first_unanswered(),
@@ -32,12 +33,30 @@ void SessionTable::save(proto::PoolMetadata& metadata) const {
   for (const auto& [client_id, session] : sessions_) {
     auto& entry = *metadata.add_sessions();
     entry.set_client_id(client_id);
+    entry.set_credential_id(session.owner.credential_id);
+    entry.set_first_client_id(session.owner.first_client_id);
     entry.set_instance_name(session.instance_name);
     entry.set_incarnation(session.incarnation);
     entry.set_is_fenced(session.is_fenced);
     entry.set_first_unanswered(session.first_unanswered);
     entry.set_results(std::string(session.results.begin(), session.results.end()));
   }
+}
+
+std::vector<ClientId> SessionTable::list_sessions(CredentialId credential_id) const {
+  std::vector<ClientId> client_ids;
+  for (const auto& [client_id, session] : sessions_) {
+    if (session.owner.credential_id == credential_id) client_ids.push_back(client_id);
+  }
+  return client_ids;
+}
+
+Status SessionTable::check_owner(ClientId client_id, CredentialId credential_id) const {
+  const auto session = find_session(client_id);
+  if (!session) return forward_error(session);
+  if ((*session)->owner.credential_id == credential_id) return {};
+  return make_error(ErrorCode::kPermissionDenied, "client ID {} belongs to another host",
+                    client_id);
 }
 
 Status SessionTable::check_session(ClientId client_id) const {
@@ -67,7 +86,7 @@ Result<std::optional<ErrorCode>> SessionTable::find_result(ClientId client_id,
 ClientId SessionTable::find_client(const proto::OpenSession& request) const {
   for (const auto& [client_id, session] : sessions_) {
     if (session.incarnation == request.incarnation() &&
-        session.instance_name == request.instance_name()) {
+        session.is_instance(request.credential_id(), request.instance_name())) {
       return client_id;
     }
   }
@@ -82,24 +101,34 @@ Status SessionTable::open_session(const proto::OpenSession& request, Epoch epoch
   }
   if (request.expired_client_id() != 0 && !name.empty() &&
       std::any_of(sessions_.upper_bound(request.expired_client_id()), sessions_.end(),
-                  [&](const auto& entry) { return entry.second.instance_name == name; })) {
+                  [&](const auto& entry) {
+                    return entry.second.is_instance(request.credential_id(), name);
+                  })) {
     return make_error(ErrorCode::kFenced, "a newer incarnation has replaced client {}",
                       request.expired_client_id());
   }
   last_client_id_ = std::max(last_client_id_ + 1, epoch << kClientIdEpochShift);
-  sessions_[last_client_id_] = {.instance_name = name, .incarnation = request.incarnation()};
+  const ClientId first_client_id =
+      request.first_client_id() == 0 ? last_client_id_ : request.first_client_id();
+  sessions_[last_client_id_] = {.owner = {request.credential_id(), first_client_id},
+                                .instance_name = name,
+                                .incarnation = request.incarnation()};
   return {};
 }
 
-void SessionTable::fence_earlier_sessions(ClientId client_id) {
+std::vector<ClientId> SessionTable::fence_earlier_sessions(ClientId client_id) {
   const auto newest = sessions_.find(client_id);
-  if (newest == sessions_.end() || newest->second.instance_name.empty()) return;
+  if (newest == sessions_.end() || newest->second.instance_name.empty()) return {};
+  const Session& successor = newest->second;
+  std::vector<ClientId> fenced_ids;
   for (auto& [earlier_id, session] : std::ranges::subrange(sessions_.begin(), newest)) {
-    if (session.instance_name != newest->second.instance_name) continue;
+    if (!session.is_instance(successor.owner.credential_id, successor.instance_name)) continue;
     record_probe("sessions.fenced");
     session.is_fenced = true;
     session.results.clear();
+    fenced_ids.push_back(earlier_id);
   }
+  return fenced_ids;
 }
 
 void SessionTable::record_result(ClientId client_id, uint64_t sequence_number,
@@ -128,11 +157,15 @@ void SessionTable::record_activity_of_all(TimePoint time) {
   for (auto& [client_id, session] : sessions_) session.last_activity = time;
 }
 
-std::optional<std::pair<ClientId, TimePoint>> SessionTable::find_least_recently_active() const {
-  const auto entry = std::ranges::min_element(
-      sessions_, {}, [](const auto& candidate) { return candidate.second.last_activity; });
-  if (entry == sessions_.end()) return std::nullopt;
-  return std::pair(entry->first, entry->second.last_activity);
+std::optional<std::pair<ClientId, TimePoint>> SessionTable::find_least_recently_active(
+    std::optional<CredentialId> credential_id) const {
+  std::optional<std::pair<ClientId, TimePoint>> oldest;
+  for (const auto& [client_id, session] : sessions_) {
+    if (credential_id && session.owner.credential_id != *credential_id) continue;
+    if (!oldest || session.last_activity < oldest->second)
+      oldest = {client_id, session.last_activity};
+  }
+  return oldest;
 }
 
 Result<const SessionTable::Session*> SessionTable::find_session(ClientId client_id) const {

@@ -6,9 +6,15 @@
 
 #include "base/error.h"
 #include "base/types.h"
+#include "config/principal.h"
 #include "protocol/pool_state.pb.h"
 
 namespace pairstore {
+
+struct SessionOwner {
+  CredentialId credential_id = kAdministratorCredentialId;
+  ClientId first_client_id = 0;  // See proto::OpenSession.
+};
 
 // The duplicate table: each client's session, with the results that the client may not have
 // received. It changes only through journal records, apart from the activity times.
@@ -18,6 +24,14 @@ class SessionTable {
   void save(proto::PoolMetadata& metadata) const;
 
   [[nodiscard]] size_t get_session_count() const { return sessions_.size(); }
+  [[nodiscard]] ClientId get_last_client_id() const { return last_client_id_; }
+  // Requires that the session exists.
+  [[nodiscard]] SessionOwner get_owner(ClientId client_id) const {
+    return sessions_.at(client_id).owner;
+  }
+  [[nodiscard]] std::vector<ClientId> list_sessions(CredentialId credential_id) const;
+  // Like check_session(), and fails with kPermissionDenied for another credential's session.
+  [[nodiscard]] Status check_owner(ClientId client_id, CredentialId credential_id) const;
   // Fails with kSessionExpired or kFenced.
   [[nodiscard]] Status check_session(ClientId client_id) const;
   // Returns the result of an executed request, or nullopt for a new one. Fails if the request must
@@ -29,23 +43,30 @@ class SessionTable {
 
   Status open_session(const proto::OpenSession& request, Epoch epoch);
   void close_session(ClientId client_id) { sessions_.erase(client_id); }
-  void fence_earlier_sessions(ClientId client_id);
+  // Returns the sessions that it has fenced.
+  std::vector<ClientId> fence_earlier_sessions(ClientId client_id);
   void record_result(ClientId client_id, uint64_t sequence_number, uint64_t first_unanswered,
                      ErrorCode result);
 
   // Activity times are local to the owner, which uses them to choose the sessions to expire.
   void record_activity(ClientId client_id, TimePoint time);
   void record_activity_of_all(TimePoint time);
-  [[nodiscard]] std::optional<std::pair<ClientId, TimePoint>> find_least_recently_active() const;
+  [[nodiscard]] std::optional<std::pair<ClientId, TimePoint>> find_least_recently_active(
+      std::optional<CredentialId> credential_id = std::nullopt) const;
 
  private:
   struct Session {
-    std::string instance_name;
+    SessionOwner owner;
+    std::string instance_name;  // Unique only among the sessions of one credential.
     uint64_t incarnation = 0;
     bool is_fenced = false;
     uint64_t first_unanswered = 0;
     std::deque<uint8_t> results;  // From first_unanswered on.
     TimePoint last_activity;
+
+    [[nodiscard]] bool is_instance(CredentialId credential_id, const std::string& name) const {
+      return owner.credential_id == credential_id && instance_name == name;
+    }
   };
 
   [[nodiscard]] Result<const Session*> find_session(ClientId client_id) const;

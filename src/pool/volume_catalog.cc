@@ -29,10 +29,34 @@ void VolumeCatalog::save(proto::PoolMetadata& metadata) const {
   for (const auto& [name, volume] : volumes_) *metadata.add_volumes() = volume;
 }
 
+std::vector<std::reference_wrapper<const Volume>> VolumeCatalog::select_volumes(
+    const std::string& selector) const {
+  const bool is_prefix = selector.empty() || selector.back() == kSnapshotSeparator;
+  std::vector<std::reference_wrapper<const Volume>> selection;
+  auto entry = volumes_.find(is_prefix ? split_snapshot_name(selector).first : selector);
+  if (entry != volumes_.end()) selection.emplace_back(entry->second);
+  if (!is_prefix) return selection;
+  for (entry = volumes_.lower_bound(selector);
+       entry != volumes_.end() && entry->first.starts_with(selector); ++entry) {
+    selection.emplace_back(entry->second);
+  }
+  return selection;
+}
+
 const proto::VolumeLimits& VolumeCatalog::get_limits(VolumeId volume_id) const {
   const auto entry = volumes_by_id_.find(volume_id);
   return entry == volumes_by_id_.end() ? proto::VolumeLimits::default_instance()
                                        : entry->second->limits();
+}
+
+const Volume* VolumeCatalog::find_by_id(VolumeId volume_id) const {
+  const auto entry = volumes_by_id_.find(volume_id);
+  return entry == volumes_by_id_.end() ? nullptr : entry->second;
+}
+
+const Volume* VolumeCatalog::find_by_name(const std::string& name) const {
+  const auto entry = volumes_.find(name);
+  return entry == volumes_.end() ? nullptr : &entry->second;
 }
 
 Result<const Volume*> VolumeCatalog::check_read_range(VolumeId volume_id, uint64_t offset,

@@ -23,8 +23,14 @@ class VolumeCatalog {
   void save(proto::PoolMetadata& metadata) const;
 
   [[nodiscard]] const std::map<std::string, Volume>& get_volumes() const { return volumes_; }
+  // See Query.volume_name.
+  [[nodiscard]] std::vector<std::reference_wrapper<const Volume>> select_volumes(
+      const std::string& selector) const;
   // An unknown volume has the default limits.
   [[nodiscard]] const proto::VolumeLimits& get_limits(VolumeId volume_id) const;
+  // These two return null for an unknown volume.
+  [[nodiscard]] const Volume* find_by_id(VolumeId volume_id) const;
+  [[nodiscard]] const Volume* find_by_name(const std::string& name) const;
   // These return the volume if the range is a valid host request for it.
   [[nodiscard]] Result<const Volume*> check_read_range(VolumeId volume_id, uint64_t offset,
                                                        uint64_t length) const;

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/audit.h"
 #include "base/test_hooks.h"
+#include "pool/access_changes.h"
 #include "protocol/frame.h"
 
 namespace pairstore {
@@ -121,8 +123,11 @@ bool WritePath::try_execute(const RequestContext& context, ByteSpan payload) {
 
 bool WritePath::try_execute_block_request(const RequestContext& context, ByteSpan payload) {
   const HostRequest& request = context.request;
-  const auto volume =
-      state_.get_catalog().check_write_range(request.volume_id, request.offset, request.length);
+  const AccessControl& access = state_.get_access();
+  const Status permission = access.check_write(request.client_id, request.volume_id);
+  const auto volume = permission ? state_.get_catalog().check_write_range(
+                                       request.volume_id, request.offset, request.length)
+                                 : forward_error(permission);
   const auto space = volume ? check_pool_space(request) : forward_error(volume);
   if (!space) {
     refuse_request(context, space.error());
@@ -133,6 +138,9 @@ bool WritePath::try_execute_block_request(const RequestContext& context, ByteSpa
     record_probe("write.waits_for_pool_space");
     checkpointer_.request_checkpoint();
     return false;
+  }
+  if (access.get_claims().is_new_writer(request.volume_id, request.client_id)) {
+    audit_change(context, fmt::format("attach {} by writing", (*volume)->name()));
   }
   RecordHeader header = make_record_header(
       request, request.opcode == HostOpcode::kWrite ? RecordType::kWrite : RecordType::kZero);
@@ -153,22 +161,34 @@ void WritePath::execute_command(const RequestContext& context, ByteSpan payload)
     refuse_request(context, {.code = ErrorCode::kInvalidArgument, .message = "malformed Command"});
     return;
   }
+  if (const Status status = AccessControl::check_command(context.credential_id, *host_command);
+      !status) {
+    refuse_request(context, status.error());
+    return;
+  }
+  std::string change = describe_access_change(state_, *host_command, context.request.client_id);
   proto::JournalCommand command;
   *command.mutable_host_command() = *host_command;
-  send_reply(context, writer_.append_command(
-                          make_record_header(context.request, RecordType::kCommand), command));
+  const Status status =
+      writer_.append_command(make_record_header(context.request, RecordType::kCommand), command);
+  if (status && !change.empty()) audit_change(context, std::move(change));
+  send_reply(context, status);
 }
 
 void WritePath::open_session(const RequestContext& context, ByteSpan payload) {
-  const auto request = parse_message<proto::OpenSession>(payload);
+  auto request = parse_message<proto::OpenSession>(payload);
   if (!request) {
     replies_.send_read_reply(context,
                              make_error(ErrorCode::kInvalidArgument, "malformed OpenSession"), 0);
     return;
   }
+  request->set_credential_id(context.credential_id);
   if (sessions_.find_client(*request) == 0) {
-    if (sessions_.get_session_count() >= pool_.get_settings().session.max_count) {
-      if (const auto oldest = sessions_.find_least_recently_active()) expire_session(oldest->first);
+    Status admission = state_.get_access().check_credential(context.credential_id);
+    if (admission) admission = make_session_space(context.credential_id);
+    if (!admission) {
+      replies_.send_read_reply(context, forward_error(admission), ring_.get_head().offset);
+      return;
     }
     proto::JournalCommand command;
     *command.mutable_open_session() = *request;
@@ -182,6 +202,32 @@ void WritePath::open_session(const RequestContext& context, ByteSpan payload) {
   record_client_activity(grant.client_id());
   replies_.send_read_reply(context, view_as_bytes(grant.SerializeAsString()),
                            ring_.get_head().offset);
+}
+
+Status WritePath::make_session_space(CredentialId credential_id) {
+  const Settings& settings = pool_.get_settings();
+  const bool is_administrator = credential_id == kAdministratorCredentialId;
+  if (sessions_.get_session_count() < settings.session.max_count &&
+      (is_administrator ||
+       sessions_.list_sessions(credential_id).size() < settings.connections.max_count_per_host)) {
+    return {};
+  }
+  const auto oldest = sessions_.find_least_recently_active(
+      is_administrator ? std::nullopt : std::optional(credential_id));
+  if (!oldest) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "pool {} has its limit of {} sessions; raise session.max_count",
+                      pool_.get_pool().name, settings.session.max_count);
+  }
+  expire_session(oldest->first);
+  return {};
+}
+
+void WritePath::audit_change(const RequestContext& context, std::string action) const {
+  record_audit_event(
+      {.pool_name = pool_.get_pool().name,
+       .user_name = std::string(state_.get_access().get_host_name(context.credential_id)),
+       .action = std::move(action)});
 }
 
 void WritePath::refuse_request(const RequestContext& context, const Error& error) {

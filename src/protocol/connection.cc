@@ -7,6 +7,7 @@
 #include <map>
 #include <variant>
 
+#include "base/audit.h"
 #include "base/logger.h"
 #include "protocol/handshake.h"
 
@@ -32,6 +33,7 @@ class FramedConnection final : public Connection, private StreamHandler {
   FramedConnection(Runtime& runtime, std::unique_ptr<Stream> stream, const Endpoint& endpoint)
       : stream_(std::move(stream)),
         server_address_(endpoint.address),
+        principal_(endpoint.principal),
         handshake_(std::make_unique<Handshake>(runtime, endpoint)),
         close_timer_(runtime.create_timer([this] { handle_close_timer(); })) {
     stream_->set_handler(*this);
@@ -81,6 +83,8 @@ class FramedConnection final : public Connection, private StreamHandler {
     if (is_established()) stream_->set_reading_paused(is_paused);
   }
 
+  [[nodiscard]] const Principal& get_principal() const override { return principal_; }
+
  private:
   [[nodiscard]] bool is_established() const { return !handshake_ && !close_error_; }
 
@@ -108,7 +112,7 @@ class FramedConnection final : public Connection, private StreamHandler {
   // Closes the connection and returns false if header is invalid.
   bool check_header(const FrameHeader& header) {
     const bool is_handshake_frame = handshake_ || header.type <= kLastHandshakeFrame;
-    const size_t size_limit = is_handshake_frame ? kMaxHandshakeBodySize : kMaxFrameBodySize;
+    const size_t size_limit = is_handshake_frame ? kMaxHandshakeBodySize : max_body_size_;
     if (header.body_size <= size_limit) return true;
     close_with_error(
         {ErrorCode::kProtocolError,
@@ -143,10 +147,12 @@ class FramedConnection final : public Connection, private StreamHandler {
   }
 
   void finish_handshake() {
+    principal_ = handshake_->get_principal();
     const Service service = std::exchange(handshake_, nullptr)->get_service();
     close_timer_->cancel();
     if (is_paused_) stream_->set_reading_paused(true);
     if (on_authenticated_) {
+      if (!principal_.is_administrator()) max_body_size_ = kMaxHostFrameBodySize;
       std::exchange(on_authenticated_, nullptr)(service);
     } else if (!deferred_output_.empty()) {
       const Bytes output = std::exchange(deferred_output_, {});
@@ -179,8 +185,10 @@ class FramedConnection final : public Connection, private StreamHandler {
 
   std::unique_ptr<Stream> stream_;  // Null once on_close has been called.
   Address server_address_;
-  std::unique_ptr<Handshake> handshake_;  // Null once the peer is authenticated.
-  std::unique_ptr<Timer> close_timer_;    // Reports close_error_, or else a handshake timeout.
+  Principal principal_;
+  size_t max_body_size_ = kMaxFrameBodySize;  // Of a received frame.
+  std::unique_ptr<Handshake> handshake_;      // Null once the peer is authenticated.
+  std::unique_ptr<Timer> close_timer_;        // Reports close_error_, or else a handshake timeout.
   std::shared_ptr<ConnectionCallbacks> callbacks_;
   Callback<Service> on_authenticated_;
   Bytes deferred_output_;  // Frames sent during the handshake.
@@ -226,9 +234,13 @@ class AuthenticatingListener final : public Listener {
     connections_.emplace(id, std::move(connection));
   }
 
-  // At a limited rate, because misconfigured clients retry.
   void log_refusal(const Error& error) {
-    if (error.is_retryable() || runtime_.get_time() < next_log_time_) return;
+    if (error.is_retryable()) return;
+    record_audit_event({.pool_name = endpoint_.pool_name,
+                        .action = "connect to " + endpoint_.address.to_string(),
+                        .result = std::unexpected(error)});
+    // At a limited rate, because misconfigured clients retry.
+    if (runtime_.get_time() < next_log_time_) return;
     next_log_time_ = runtime_.get_time() + kRefusalLogInterval;
     Logger(endpoint_.node_name)
         .log_warning("refused a connection on {}: {}", endpoint_.address.to_string(),

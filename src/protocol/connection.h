@@ -6,6 +6,7 @@
 
 #include "io/runtime.h"
 #include "protocol/frame.h"
+#include "protocol/principal.h"
 
 namespace pairstore {
 
@@ -20,8 +21,8 @@ struct ConnectionCallbacks {
   Callback<> on_drain;
 };
 
-// A stream of frames between two peers that have proved to each other that they know the cluster
-// secret. Destroying it closes it.
+// A stream of frames between two peers that have proved to each other that they know the key of
+// the client's principal. Destroying it closes it.
 class Connection {
  public:
   virtual ~Connection() = default;
@@ -35,6 +36,8 @@ class Connection {
   [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
   // Takes effect before the next frame.
   virtual void set_reading_paused(bool is_paused) = 0;
+  // Of the connecting side.
+  [[nodiscard]] virtual const Principal& get_principal() const = 0;
 
   void send_frame(FrameType type, std::initializer_list<ByteSpan> parts) {
     send_frame_parts(type, parts);
@@ -50,7 +53,8 @@ struct Endpoint {
   Address address;        // Not compared in the handshake.
   std::string node_name;  // Of the listening node.
   std::string pool_name;
-  std::string secret;
+  std::string secret;   // The cluster secret, or for a client the handshake key of principal.
+  Principal principal;  // Ignored by a listener.
 };
 
 // Returns at once. Frames sent before the handshake completes are queued.

@@ -8,7 +8,8 @@ Endpoint make_endpoint(const PoolLocator& pool, const std::string& node_name,
   return {.address = get_pool_address(node_address, pool.pool_index),
           .node_name = node_name,
           .pool_name = pool.get_pool().name,
-          .secret = pool.cluster->secret};
+          .secret = pool.cluster->secret,
+          .principal = pool.cluster->principal};
 }
 
 }  // namespace

@@ -10,6 +10,8 @@ namespace pairstore {
 inline constexpr uint32_t kProtocolVersion = 1;
 
 inline constexpr size_t kMaxFrameBodySize = 8 * kMiB;
+// From a registered host to a controller.
+inline constexpr size_t kMaxHostFrameBodySize = 257 * kKiB;
 
 // What a connection is for. The connecting side names it in the handshake.
 enum class Service : uint8_t {

@@ -1,17 +1,17 @@
 #include "protocol/handshake.h"
 
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
-#include <openssl/sha.h>
+
+#include "protocol/host_rules.h"
 
 namespace pairstore {
 namespace {
 
-// Followed by the node name and the pool name.
+// Followed by a registered host's credential ID and name, then the node name and the pool name.
 struct Hello {
   uint32_t version;  // First in every version of the protocol.
   Service service;
-  uint8_t reserved;
+  uint8_t host_name_size;  // 0 for the administrator.
   uint16_t node_name_size;
   std::array<uint64_t, 4> nonce;
 };
@@ -24,11 +24,16 @@ Handshake::Handshake(Runtime& runtime, Endpoint endpoint) : endpoint_(std::move(
 }
 
 HandshakeFrame Handshake::start_as_client(Service service) {
+  const Principal& principal = endpoint_.principal;
+  const std::string host_name = principal.is_administrator() ? "" : principal.host_name;
   const Hello hello{.version = kProtocolVersion,
                     .service = service,
+                    .host_name_size = static_cast<uint8_t>(host_name.size()),
                     .node_name_size = static_cast<uint16_t>(endpoint_.node_name.size()),
                     .nonce = nonce_};
   append_bytes(transcript_, view_struct_bytes(hello));
+  if (!host_name.empty()) append_bytes(transcript_, view_struct_bytes(principal.credential_id));
+  append_bytes(transcript_, view_as_bytes(host_name));
   append_bytes(transcript_, view_as_bytes(endpoint_.node_name));
   append_bytes(transcript_, view_as_bytes(endpoint_.pool_name));
   service_ = service;
@@ -61,6 +66,11 @@ Result<HandshakeFrame> Handshake::handle_hello(ByteSpan body) {
         *version, kProtocolVersion);
   }
   const auto hello = consume_struct<Hello>(body);
+  if (hello && hello->host_name_size > 0) {
+    if (auto status = consume_principal(body, hello->host_name_size); !status) {
+      return forward_error(status);
+    }
+  }
   if (!hello || hello->node_name_size > body.size()) {
     return make_error(ErrorCode::kProtocolError, "hello frame of {} bytes is truncated",
                       transcript_.size());
@@ -71,6 +81,21 @@ Result<HandshakeFrame> Handshake::handle_hello(ByteSpan body) {
   append_bytes(transcript_, view_struct_bytes(nonce_));
   expected_type_ = kClientProofFrame;
   return HandshakeFrame{kChallengeFrame, copy_bytes(view_struct_bytes(nonce_))};
+}
+
+Status Handshake::consume_principal(ByteSpan& body, size_t host_name_size) {
+  Principal host;
+  host.credential_id = consume_struct<CredentialId>(body).value_or(kAdministratorCredentialId);
+  host.host_name = view_as_text(body).substr(0, host_name_size);
+  if (host.is_administrator() || host_name_size > body.size() ||
+      !validate_host_name(host.host_name)) {
+    return make_error(ErrorCode::kProtocolError,
+                      "hello frame has an invalid host name or credential ID");
+  }
+  body = body.subspan(host_name_size);
+  endpoint_.principal = host;
+  endpoint_.secret = derive_handshake_key(endpoint_.secret, host);
+  return {};
 }
 
 Result<HandshakeFrame> Handshake::handle_challenge(ByteSpan body) {
@@ -93,6 +118,12 @@ Result<HandshakeFrame> Handshake::handle_client_proof(ByteSpan body) {
         "check the addresses in the cluster file",
         requested_node_name_, requested_pool_name_, endpoint_.node_name, endpoint_.pool_name);
   }
+  if (!endpoint_.principal.is_administrator() && service_ != Service::kHost &&
+      service_ != Service::kRelay) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "host '{}' may not use service {}; it needs the cluster file and its secret",
+                      endpoint_.principal.host_name, std::to_underlying(service_));
+  }
   is_complete_ = true;
   return make_proof(kServerProofFrame);
 }
@@ -102,19 +133,19 @@ HandshakeFrame Handshake::make_proof(FrameType type) const {
   Bytes message = copy_bytes(view_as_bytes("pairstore handshake"));
   append_bytes(message, view_struct_bytes(type));
   append_bytes(message, transcript_);
-  Bytes proof(SHA256_DIGEST_LENGTH);
-  const unsigned char* digest =
-      HMAC(EVP_sha256(), endpoint_.secret.data(), static_cast<int>(endpoint_.secret.size()),
-           reinterpret_cast<const unsigned char*>(message.data()), message.size(),
-           reinterpret_cast<unsigned char*>(proof.data()), nullptr);
-  PAIRSTORE_CHECK(digest != nullptr);
-  return {type, std::move(proof)};
+  return {type, compute_hmac_sha256(endpoint_.secret, message)};
 }
 
 Status Handshake::verify_proof(FrameType type, ByteSpan proof) const {
   const Bytes expected = make_proof(type).body;
   if (proof.size() != expected.size() ||
       CRYPTO_memcmp(proof.data(), expected.data(), expected.size()) != 0) {
+    if (!endpoint_.principal.is_administrator()) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "authentication failed: the credential of host '{}' is not from this "
+                        "cluster; get a new host file from 'pairstore host rotate'",
+                        endpoint_.principal.host_name);
+    }
     return make_error(
         ErrorCode::kPermissionDenied,
         "authentication failed: client and server have different cluster secrets; use "

@@ -34,9 +34,12 @@ class Handshake {
 
   [[nodiscard]] bool is_complete() const { return is_complete_; }
   [[nodiscard]] Service get_service() const { return service_; }
+  // On a server, only the client's assertion until is_complete().
+  [[nodiscard]] const Principal& get_principal() const { return endpoint_.principal; }
 
  private:
   Result<HandshakeFrame> handle_hello(ByteSpan body);
+  Status consume_principal(ByteSpan& body, size_t host_name_size);
   Result<HandshakeFrame> handle_challenge(ByteSpan body);
   Result<HandshakeFrame> handle_client_proof(ByteSpan body);
   [[nodiscard]] HandshakeFrame make_proof(FrameType type) const;

@@ -83,4 +83,10 @@ inline std::string_view get_volume_kind(std::string_view name) {
   return is_snapshot_name(name) ? "snapshot" : "volume";
 }
 
+inline std::unexpected<Error> make_missing_volume_error(std::string_view name) {
+  return make_error(ErrorCode::kNotFound,
+                    "{0} '{1}' does not exist; 'pairstore {0} list' shows the {0}s",
+                    get_volume_kind(name), name);
+}
+
 }  // namespace pairstore

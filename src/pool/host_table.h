@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "base/error.h"
+#include "protocol/access.pb.h"
+#include "protocol/principal.h"
+
+namespace pairstore {
+
+// A pool's copy of the registered hosts. The record of a deleted host remains, so that a delayed
+// older record cannot register it again.
+class HostTable {
+ public:
+  // Does nothing if the table has the same or a newer version.
+  Status put_host(const proto::HostRecord& host);
+
+  // These three return null for an unknown or deleted host.
+  [[nodiscard]] const proto::HostRecord* find_by_name(const std::string& name) const;
+  [[nodiscard]] const proto::HostRecord* find_by_credential(CredentialId credential_id) const;
+  [[nodiscard]] const proto::HostRecord* find_by_nqn(std::string_view nqn) const;
+  // By name, including deleted hosts.
+  [[nodiscard]] const std::map<std::string, proto::HostRecord>& get_records() const {
+    return records_;
+  }
+
+ private:
+  std::map<std::string, proto::HostRecord> records_;
+  absl::flat_hash_map<CredentialId, const proto::HostRecord*> records_by_credential_;
+};
+
+}  // namespace pairstore

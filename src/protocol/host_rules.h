@@ -1,0 +1,44 @@
+// Rules for registered hosts that both the manager and the pool enforce.
+#pragma once
+
+#include "protocol/principal.h"
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+
+// Includes deleted hosts.
+inline constexpr size_t kMaxHostCount = 16384;
+inline constexpr size_t kMaxHostNqnLength = 223;
+
+inline Status validate_host_name(std::string_view name) {
+  if (name != kAdministratorHostName) return validate_volume_name(name, "host");
+  return make_error(ErrorCode::kInvalidArgument,
+                    "host name '{}' is reserved for the holders of the cluster secret, who can use "
+                    "every volume; use another name",
+                    name);
+}
+
+inline Status validate_host_record(const proto::HostRecord& host) {
+  const std::string& nqn = host.nqn();
+  if (nqn.empty() && host.allows_nqn_alone()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "host '{}' has no NQN to be accepted alone; give its NQN too", host.name());
+  }
+  if (!nqn.empty() && (!nqn.starts_with("nqn.") || nqn.size() > kMaxHostNqnLength ||
+                       !std::ranges::all_of(nqn, absl::ascii_isgraph))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "NQN {:?} is invalid; use the contents of /etc/nvme/hostnqn, which start "
+                      "with 'nqn.' and have at most {} characters",
+                      nqn, kMaxHostNqnLength);
+  }
+  return validate_host_name(host.name());
+}
+
+inline bool is_host_deleted(const proto::HostRecord& host) { return host.credential_id() == 0; }
+
+inline std::unexpected<Error> make_missing_host_error(std::string_view name) {
+  return make_error(ErrorCode::kNotFound,
+                    "host '{}' is not registered; 'pairstore host list' shows the hosts", name);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,36 @@
+#include "protocol/principal.h"
+
+#include <absl/strings/escaping.h>
+#include <openssl/hmac.h>
+#include <openssl/sha.h>
+
+#include "base/error.h"
+
+namespace pairstore {
+
+std::string derive_host_key(std::string_view cluster_secret, const Principal& host,
+                            HostKeyUse use) {
+  Bytes message = copy_bytes(view_as_bytes("pairstore host key"));
+  append_bytes(message, view_struct_bytes(use));
+  append_bytes(message, view_struct_bytes(host.credential_id));
+  append_bytes(message, view_as_bytes(host.host_name));
+  return std::string(view_as_text(compute_hmac_sha256(cluster_secret, message)));
+}
+
+std::string derive_handshake_key(std::string_view cluster_secret, const Principal& principal) {
+  if (principal.is_administrator()) return std::string(cluster_secret);
+  return absl::BytesToHexString(
+      derive_host_key(cluster_secret, principal, HostKeyUse::kNativeProtocol));
+}
+
+Bytes compute_hmac_sha256(std::string_view key, ByteSpan message) {
+  Bytes digest(SHA256_DIGEST_LENGTH);
+  const unsigned char* result =
+      HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+           reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+           reinterpret_cast<unsigned char*>(digest.data()), nullptr);
+  PAIRSTORE_CHECK(result != nullptr);
+  return digest;
+}
+
+}  // namespace pairstore

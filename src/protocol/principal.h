@@ -1,0 +1,22 @@
+// The keys of a principal.
+#pragma once
+
+#include <string>
+
+#include "base/bytes.h"
+#include "config/principal.h"
+
+namespace pairstore {
+
+// The values are inputs of the key derivation.
+enum class HostKeyUse : uint8_t { kNativeProtocol = 1, kNvmeHost = 2, kNvmeController = 3 };
+
+// Returns 32 bytes. A controller thus authenticates a host without a registry.
+std::string derive_host_key(std::string_view cluster_secret, const Principal& host, HostKeyUse use);
+
+// Returns the key with which principal authenticates in the handshake.
+std::string derive_handshake_key(std::string_view cluster_secret, const Principal& principal);
+
+Bytes compute_hmac_sha256(std::string_view key, ByteSpan message);
+
+}  // namespace pairstore
