@@ -17,18 +17,19 @@ class PoolMover {
   PoolMover(Runtime& runtime, size_t destination_index, MoveOptions options)
       : runtime_(runtime), destination_index_(destination_index), options_(std::move(options)) {}
 
-  // If skip_owned_pools is set, a pool that the destination owns but cannot serve is no error.
-  Task<MoveResults> move_pools(const std::vector<PoolLocator>& pools, bool skip_owned_pools) {
+  // If is_takeover is set, a pool that the destination owns but cannot serve is no error, and one
+  // that it serves stops waiting for an unresponsive mirror.
+  Task<MoveResults> move_pools(const std::vector<PoolLocator>& pools, bool is_takeover) {
     std::vector<Task<Result<std::string>>> moves;
     moves.reserve(pools.size());
-    for (const PoolLocator& pool : pools) moves.push_back(move_pool(pool, skip_owned_pools));
+    for (const PoolLocator& pool : pools) moves.push_back(move_pool(pool, is_takeover));
     MoveResults results;
     for (const auto& move : moves) results.push_back(co_await move);
     co_return results;
   }
 
  private:
-  Task<Result<std::string>> move_pool(PoolLocator pool, bool skip_owned_pools) {
+  Task<Result<std::string>> move_pool(PoolLocator pool, bool is_takeover) {
     const std::string& name = pool.get_pool().name;
     const std::string& destination = pool.get_pair().controllers[destination_index_].name;
     const TimePoint deadline = runtime_.get_time() + options_.timeout;
@@ -38,9 +39,13 @@ class PoolMover {
     while (true) {
       const PoolView view = co_await fetch_pool_view(runtime_, pool, kDefaultStatusTimeout);
       if (view.get_server_index() == destination_index_) {
+        if (is_takeover) {
+          const Status status = co_await drop_unresponsive_mirror(view);
+          if (!status) co_return forward_error(status);
+        }
         co_return fmt::format("{} is online on {}{}", name, destination, loss_report);
       }
-      if (skip_owned_pools && loss_report.empty() && is_blocked_on_destination(view)) {
+      if (is_takeover && loss_report.empty() && is_blocked_on_destination(view)) {
         co_return fmt::format("{} is unchanged and offline: {}", name, view.get_offline_reason());
       }
       const Result<proto::AdminReply> reply = co_await request_move(view);
@@ -81,6 +86,21 @@ class PoolMover {
                                           options_.timeout);
   }
 
+  Task<Status> drop_unresponsive_mirror(const PoolView& view) {
+    if (view.replies[1 - destination_index_] ||
+        view.record.mirror_state() == proto::MIRROR_STATE_STALE) {
+      co_return Status();
+    }
+    proto::AdminRequest request;
+    request.mutable_drop_mirror();
+    const auto reply = co_await send_admin_request(runtime_, view.pool, destination_index_, request,
+                                                   options_.timeout);
+    if (reply) co_return Status();
+    co_return make_error(reply.error().code, "{} may still wait for its mirror on {}: {}",
+                         view.pool.get_pool().name,
+                         view.get_controller_name(1 - destination_index_), reply.error().message);
+  }
+
   bool is_owned_by_destination(const PoolView& view) const {
     return view.record.current_owner() == view.get_controller_name(destination_index_);
   }
@@ -105,7 +125,7 @@ class PoolMover {
 Task<MoveResults> take_over_controller(Runtime& runtime, ControllerLocator controller,
                                        MoveOptions options) {
   PoolMover mover(runtime, 1 - controller.controller_index, std::move(options));
-  co_return co_await mover.move_pools(controller.pair_pools, /*skip_owned_pools=*/true);
+  co_return co_await mover.move_pools(controller.pair_pools, /*is_takeover=*/true);
 }
 
 Task<MoveResults> give_back_to_controller(Runtime& runtime, ControllerLocator controller,
@@ -114,7 +134,7 @@ Task<MoveResults> give_back_to_controller(Runtime& runtime, ControllerLocator co
     return pool.get_pool().home_owner_index != controller.controller_index;
   });
   PoolMover mover(runtime, controller.controller_index, std::move(options));
-  co_return co_await mover.move_pools(controller.pair_pools, /*skip_owned_pools=*/false);
+  co_return co_await mover.move_pools(controller.pair_pools, /*is_takeover=*/false);
 }
 
 }  // namespace pairstore

@@ -58,6 +58,9 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
       if (!result) co_return forward_error(result);
       co_return result->data_loss;
     }
+    case proto::AdminRequest::kDropMirror:
+      coordinator_.drop_mirror();
+      break;
     case proto::AdminRequest::kTestAlert:
       status = co_await coordinator_.test_alert();
       break;

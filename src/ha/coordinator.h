@@ -33,6 +33,7 @@ class Coordinator {
   [[nodiscard]] proto::PoolStatus get_status() const;
   Task<Status> hand_over();
   Task<Result<TakeoverResult>> take_over(const proto::AdminRequest::TakeOver& options);
+  void drop_mirror();
   Task<Status> test_alert();
   // The result is valid until control returns to the event loop.
   [[nodiscard]] Result<DiskManager*> get_disk_manager() const;

@@ -110,6 +110,12 @@ Task<Result<TakeoverResult>> Coordinator::take_over(const proto::AdminRequest::T
   co_return takeover->result.value_or(TakeoverResult());
 }
 
+void Coordinator::drop_mirror() {
+  if (!is_serving()) return;
+  partner_.discard_status();  // No resync starts until the partner sends another heartbeat.
+  ownership_->drop_mirror("an operator is taking it over");
+}
+
 Task<Status> Coordinator::test_alert() {
   const uint64_t previous_count = partner_.get_test_alert_count();
   partner_.request_test_alert();

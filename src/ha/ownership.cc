@@ -89,6 +89,10 @@ void Ownership::handle_partner_change() {
   }
 }
 
+void Ownership::drop_mirror(std::string_view reason) {
+  if (replicator_) replicator_->drop_mirror(reason);
+}
+
 void Ownership::end_epoch(const Error& cause) {
   if (end_cause_) return;
   end_cause_ = cause;

@@ -24,6 +24,7 @@ class Ownership {
   // Stops admitting writes and waits until both journals are identical. On failure, writes resume.
   Task<Status> quiesce();
   void handle_partner_change();
+  void drop_mirror(std::string_view reason);
   // Only the first cause counts.
   void end_epoch(const Error& cause);
 

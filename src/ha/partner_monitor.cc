@@ -54,6 +54,11 @@ void PartnerMonitor::publish_status() {
   }
 }
 
+void PartnerMonitor::discard_status() {
+  status_.reset();
+  callbacks_.on_change();
+}
+
 std::optional<std::string_view> PartnerMonitor::get_alert() const {
   if (!report_ || (status_ && status_->incarnation() != report_->incarnation()))
     return std::nullopt;
@@ -99,8 +104,7 @@ void PartnerMonitor::handle_tick() {
   }
   if (status_ && incoming_silence_.has_exceeded(detection.peer_timeout)) {
     logger_.log_warning("the link heartbeats of {} have stopped", partner_endpoint_.node_name);
-    status_.reset();
-    callbacks_.on_change();
+    discard_status();
   }
 }
 

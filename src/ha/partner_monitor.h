@@ -29,6 +29,9 @@ class PartnerMonitor {
   // Sends a heartbeat now if the local status has changed in a way that matters to the partner.
   void publish_status();
 
+  // Treats the link as silent until the next heartbeat.
+  void discard_status();
+
   // The partner's last heartbeat, or nullopt if the link is silent.
   [[nodiscard]] const std::optional<proto::PeerStatus>& get_status() const { return status_; }
   // Describes the watchdog's alert about the partner's current incarnation, if there is one.

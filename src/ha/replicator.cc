@@ -77,10 +77,12 @@ Task<> Replicator::commit_checkpoint(JournalPosition position, std::string store
   is_checkpoint_waiting_ = false;
 }
 
+void Replicator::drop_mirror(std::string_view reason) {
+  if (mirror_) mirror_->fail({.code = ErrorCode::kUnavailable, .message = std::string(reason)});
+}
+
 void Replicator::handle_partner_change() {
-  if (const auto alert = node_.partner.get_alert(); alert && mirror_) {
-    mirror_->fail({.code = ErrorCode::kUnavailable, .message = std::string(*alert)});
-  }
+  if (const auto alert = node_.partner.get_alert()) drop_mirror(*alert);
   condition_.notify_all();
 }
 

@@ -30,6 +30,8 @@ class Replicator final : public Replication {
 
   // True if in_sync has a majority and the mirror is working.
   [[nodiscard]] bool is_in_sync() const { return !disk_log_.is_running() && is_mirror_working(); }
+  // Treats the mirror connection as failed, if there is one.
+  void drop_mirror(std::string_view reason);
   void handle_partner_change();
   void handle_shelf_change(size_t shelf_index) { disk_log_.handle_shelf_change(shelf_index); }
 

@@ -82,11 +82,11 @@ def test_operator_takes_over_a_hang_that_nothing_has_detected(cluster, workload)
     cluster.run_dev("pause", "pair0-a-watchdog", "pair0-a")
     cluster.run("takeover", "pair0-a")
     assert get_owners(cluster) == ["pair0-b", "pair0-b"]
-    workload.writers["pair0-a"].wait_for_progress()
-
-    # The home pool of pair0-b waits for its frozen mirror until detection.peer_timeout.
-    cluster.run_dev("resume", "pair0-a-watchdog", "pair0-a")
     workload.verify_contents()
+    cluster.wait_for_pools(mirror_state="stale")
+
+    cluster.run_dev("resume", "pair0-a-watchdog", "pair0-a")
+    cluster.wait_for_pools(mirror_state="in_sync")
 
 
 def test_all_pools_of_one_controller_move(unstarted_cluster, start_workload):
