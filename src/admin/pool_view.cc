@@ -1,5 +1,7 @@
 #include "admin/pool_view.h"
 
+#include <fmt/format.h>
+
 #include "admin/admin_client.h"
 #include "config/topology.h"
 #include "ha/mailbox_reader.h"
@@ -48,6 +50,22 @@ std::string explain_not_serving(const PoolView& view, size_t controller_index) {
   return fmt::format("{} cannot take the pool: {}", name, reply->takeover_obstacle());
 }
 
+// Returns an empty string if the serving owner has a majority.
+std::string explain_missing_shelf_majority(const PoolView& view) {
+  const auto& states = view.get_best_reply().shelves();
+  std::vector<std::string> causes;
+  for (int index = 0; index < std::min<int>(states.size(), kShelfCount); ++index) {
+    if (states[index] == proto::PoolStatus::SHELF_STATE_UP) continue;
+    const bool is_down = states[index] == proto::PoolStatus::SHELF_STATE_DOWN;
+    causes.push_back(view.pool.get_pair().shelves[index].name +
+                     (is_down ? " is down" : " is being repaired"));
+  }
+  if (kShelfCount - causes.size() >= kShelfMajority) return "";
+  return fmt::format("owner {} needs {} of {} shelves, but {}",
+                     view.get_controller_name(get_owner_index(view)), kShelfMajority, kShelfCount,
+                     fmt::join(causes, " and "));
+}
+
 }  // namespace
 
 std::optional<size_t> PoolView::get_server_index() const {
@@ -65,7 +83,7 @@ const proto::PoolStatus& PoolView::get_best_reply() const {
 }
 
 std::string PoolView::get_offline_reason() const {
-  if (get_server_index()) return "";
+  if (get_server_index()) return explain_missing_shelf_majority(*this);
   if (!replies[0] && !replies[1]) {
     return record.epoch() != 0
                ? "both controllers are down"

@@ -70,6 +70,7 @@ Json describe_pool(const PoolView& view) {
   const PoolConfig& pool = view.pool.get_pool();
   const proto::PoolStatus& reply = view.get_best_reply();
   const proto::RedundancyStatus& redundancy = reply.redundancy();
+  const std::string offline_reason = view.get_offline_reason();
   const std::string takeover_obstacle = view.get_takeover_obstacle();
   const uint64_t journal_size_bytes = reply.journal_size_bytes() != 0
                                           ? reply.journal_size_bytes()
@@ -79,9 +80,9 @@ Json describe_pool(const PoolView& view) {
           {"home_owner", view.get_controller_name(pool.home_owner_index)},
           {"current_owner", view.record.current_owner()},
           {"epoch", view.record.epoch()},
-          {"state", view.get_server_index() ? "online" : "offline"},
+          {"state", offline_reason.empty() ? "online" : "offline"},
           {"mirror_state", format_mirror_state(view.record.mirror_state())},
-          {"reason", view.get_offline_reason()},
+          {"reason", offline_reason},
           {"takeover_possible", takeover_obstacle.empty()},
           {"takeover_obstacle", takeover_obstacle},
           {"handover_veto", reply.handover_veto()},

@@ -128,3 +128,18 @@ def test_dev_up_reports_why_a_pool_stays_offline(cluster):
     result = cluster.run_dev("up", "--timeout", f"{OBSERVATION_SECONDS}s", expected_status=1)
     assert "pair0-a-pool0 is offline" in result.stderr
     assert "--accept-data-loss" in result.stderr
+
+
+def test_pools_are_offline_without_a_shelf_majority(cluster, workload):
+    cluster.run_dev("kill", SHELVES[0])
+    wait_until(lambda: cluster.get_node(SHELVES[0])["state"] == "down")
+    assert [pool["state"] for pool in cluster.get_pools()] == ["online", "online"]
+
+    cluster.run_dev("kill", SHELVES[1])
+    for pool in cluster.wait_for_pools(state="offline"):
+        assert f"{SHELVES[0]} is down and {SHELVES[1]} is down" in pool["reason"]
+    assert "needs 2 of 3 shelves" in cluster.run("status").stdout
+
+    cluster.run_dev("start", SHELVES[1])
+    cluster.wait_for_pools(state="online", reason="")
+    workload.verify_contents()
