@@ -2,8 +2,8 @@ pairstore_add_library(cli
   pairstore_admin
   pairstore_client
   pairstore_dev
+  pairstore_gateway
   pairstore_load
-  pairstore_nbd
   CLI11::CLI11
   nlohmann_json::nlohmann_json)
 set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS

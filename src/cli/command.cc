@@ -158,6 +158,13 @@ void Command::add_flag(const std::string& name, bool& value, const std::string& 
 
 void Command::add_json_flag(bool& is_json) { add_flag("--json", is_json, "Print JSON"); }
 
+void Command::require_exactly_one(const std::string& group_name,
+                                  std::initializer_list<Option> options) {
+  CLI::Option_group* group = app_->add_option_group(group_name);
+  for (const Option& option : options) group->add_option(option.option_);
+  group->require_option(1);
+}
+
 void Command::set_action(Action action) {
   app_->callback(
       [invocation = invocation_, action = std::move(action)] { invocation->action = action; });

@@ -37,6 +37,8 @@ class Option {
   [[nodiscard]] bool is_given() const;
 
  private:
+  friend class Command;
+
   CLI::Option* option_;
 };
 
@@ -67,6 +69,7 @@ class Command {
                              const std::string& description);
   void add_flag(const std::string& name, bool& value, const std::string& description);
   void add_json_flag(bool& is_json);
+  void require_exactly_one(const std::string& group_name, std::initializer_list<Option> options);
 
   void set_action(Action action);
   // Also adds --config and PAIRSTORE_CONFIG, and loads that file before it calls action.

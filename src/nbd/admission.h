@@ -3,11 +3,11 @@
 #include <vector>
 
 #include "io/condition.h"
-#include "nbd/nbd_server.h"
+#include "nbd/nbd_export.h"
 
 namespace pairstore::nbd {
 
-// Decides when a connection may start its next request. Shared by all connections of a server.
+// Decides when a connection may start its next request. Shared by the connections of one loop.
 class Admission {
  public:
   Admission(Clock& clock, const NbdLimits& limits, size_t export_count)

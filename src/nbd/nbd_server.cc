@@ -1,48 +1,37 @@
 #include "nbd/nbd_server.h"
 
-#include <absl/cleanup/cleanup.h>
-
-#include <list>
-
 #include "base/logger.h"
-#include "nbd/transmission.h"
+#include "nbd/transmission_server.h"
 
 namespace pairstore {
 namespace {
 
 class ListeningServer final : public NbdServer {
  public:
-  ListeningServer(Runtime& runtime, std::vector<NbdExport> exports, const NbdLimits& limits)
+  ListeningServer(Runtime& runtime, std::vector<NbdExport> exports, const NbdLimits& limits,
+                  std::unique_ptr<nbd::ConnectionServer> connection_server)
       : runtime_(runtime),
         exports_(std::move(exports)),
         max_connection_count_(limits.max_connection_count),
-        admission_(runtime, limits, exports_.size()),
-        disconnect_condition_(runtime) {}
+        connection_server_(std::move(connection_server)) {}
 
   Status start_serving(const Address& address) {
     auto listener =
         runtime_.listen(address, std::bind_front(&ListeningServer::add_connection, this));
     if (!listener) return forward_error(listener);
     listener_ = std::move(*listener);
-    for (const NbdExport& volume : exports_)
-      session_tasks_.push_back(volume.client->open_session());
+    connection_server_->open_sessions();
     return {};
   }
 
   Task<> shut_down(Duration timeout) override {
-    listener_.reset();
-    for (nbd::Transmission* transmission : transmissions_) transmission->stop_reading();
-    const auto wait =
-        disconnect_condition_.wait_until([this] { return transmissions_.empty(); }, timeout);
-    const bool is_drained = co_await wait;
-    if (!is_drained) {
-      logger_.log_warning("closing {} connections that have unanswered requests",
-                          transmissions_.size());
-    }
+    is_stopping_ = true;
+    return connection_server_->shut_down(timeout);
   }
 
  private:
   void add_connection(std::unique_ptr<Stream> stream) {
+    if (is_stopping_) return;
     std::erase_if(connection_tasks_, std::not_fn(&Task<>::is_running));
     const bool is_full = connection_tasks_.size() >= max_connection_count_;
     if (is_full && !is_refusing_) {
@@ -64,15 +53,9 @@ class ListeningServer final : public NbdServer {
   Task<Status> negotiate_and_transmit(std::unique_ptr<Stream> stream) {
     const auto negotiated = co_await nbd::negotiate_export(runtime_, *stream, exports_);
     if (!negotiated) co_return forward_error(negotiated);
-    if (!listener_) co_return Status();
-    nbd::Transmission transmission(runtime_, std::move(stream), exports_[negotiated->export_index],
-                                   *negotiated, admission_);
-    const auto entry = transmissions_.insert(transmissions_.end(), &transmission);
-    const absl::Cleanup remove_entry = [this, entry] {
-      transmissions_.erase(entry);
-      disconnect_condition_.notify_all();
-    };
-    co_return co_await transmission.serve_requests();
+    if (is_stopping_) co_return Status();
+    const auto transmission = connection_server_->serve_connection(std::move(stream), *negotiated);
+    co_return co_await transmission;
   }
 
   Runtime& runtime_;
@@ -80,12 +63,12 @@ class ListeningServer final : public NbdServer {
   std::vector<NbdExport> exports_;
   size_t max_connection_count_;
   bool is_refusing_ = false;
-  nbd::Admission admission_;
-  Condition disconnect_condition_;
-  std::list<nbd::Transmission*> transmissions_;
-  std::vector<Task<Status>> session_tasks_;  // A failure is logged, and fails every request.
+  bool is_stopping_ = false;
+  // Destroyed after the connections. Until then no successor can listen and fence this server,
+  // which would turn its unanswered requests into errors that a client does not retry.
+  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<nbd::ConnectionServer> connection_server_;
   std::vector<Task<>> connection_tasks_;
-  std::unique_ptr<Listener> listener_;  // Null after shut_down().
 };
 
 }  // namespace
@@ -93,7 +76,15 @@ class ListeningServer final : public NbdServer {
 Result<std::unique_ptr<NbdServer>> start_nbd_server(Runtime& runtime, const Address& address,
                                                     const std::vector<NbdExport>& exports,
                                                     const NbdLimits& limits) {
-  auto server = std::make_unique<ListeningServer>(runtime, exports, limits);
+  return start_nbd_server(runtime, address, exports, limits,
+                          std::make_unique<nbd::TransmissionServer>(runtime, exports, limits));
+}
+
+Result<std::unique_ptr<NbdServer>> start_nbd_server(
+    Runtime& runtime, const Address& address, const std::vector<NbdExport>& exports,
+    const NbdLimits& limits, std::unique_ptr<nbd::ConnectionServer> connection_server) {
+  auto server =
+      std::make_unique<ListeningServer>(runtime, exports, limits, std::move(connection_server));
   if (const Status status = server->start_serving(address); !status) return forward_error(status);
   return server;
 }

@@ -1,29 +1,11 @@
 #pragma once
 
 #include <memory>
-#include <string>
 #include <vector>
 
-#include "client/pool_client.h"
+#include "nbd/connection_server.h"
 
 namespace pairstore {
-
-struct NbdExport {
-  std::string name;  // Of both the export and the volume. A snapshot is read-only.
-  VolumeId volume_id = 0;
-  PoolClient* client = nullptr;
-};
-
-// A request is admitted while the memory in use is below the limit, so each limit can be exceeded
-// by one request. Memory in use is that of unanswered requests and of replies not yet sent.
-struct NbdLimits {
-  size_t max_connection_count = 2048;
-  uint64_t total_memory_bytes = 256 * kMiB;
-  uint64_t connection_memory_bytes = 16 * kMiB;
-  // A connection may use this much regardless of total_memory_bytes, so that clients that do not
-  // read their replies cannot block the small requests of others.
-  uint64_t guaranteed_memory_bytes = 256 * kKiB;
-};
 
 // Serves volumes over NBD. The pool clients use its buffers: once it is destroyed, they must be
 // destroyed too before the event loop continues.
@@ -31,7 +13,7 @@ class NbdServer {
  public:
   virtual ~NbdServer() = default;
 
-  // Stops listening and reading, and waits up to timeout until admitted requests are answered.
+  // Stops accepting and reading, and waits up to timeout until admitted requests are answered.
   virtual Task<> shut_down(Duration timeout) = 0;
 };
 
@@ -39,5 +21,10 @@ class NbdServer {
 Result<std::unique_ptr<NbdServer>> start_nbd_server(Runtime& runtime, const Address& address,
                                                     const std::vector<NbdExport>& exports,
                                                     const NbdLimits& limits = {});
+
+// The same, but exports is used only for handshakes, and connection_server serves the requests.
+Result<std::unique_ptr<NbdServer>> start_nbd_server(
+    Runtime& runtime, const Address& address, const std::vector<NbdExport>& exports,
+    const NbdLimits& limits, std::unique_ptr<nbd::ConnectionServer> connection_server);
 
 }  // namespace pairstore

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "nbd/nbd_server.h"
+#include "nbd/nbd_export.h"
 
 namespace pairstore::nbd {
 

@@ -42,6 +42,24 @@ class SocketStream final : public Stream, private EventSource {
     return start_watching(socket_.get(), EPOLLIN);
   }
 
+  DetachedStream detach_socket() {
+    PAIRSTORE_CHECK(std::exchange(state_, State::kClosed) == State::kConnected);
+    stop_watching();
+    return {.socket = std::move(socket_),
+            .server_address = server_address_,
+            .input = copy_bytes(input_->get_bytes()),
+            .output = copy_bytes(output_.get_bytes())};
+  }
+
+  Status adopt_detached_socket(DetachedStream detached) {
+    is_paused_ = true;
+    input_->append_bytes(detached.input);
+    output_.append_bytes(detached.output);
+    is_drain_expected_ = true;
+    schedule_flush();
+    return adopt_socket(std::move(detached.socket));
+  }
+
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }
 
   void send(std::span<const ByteSpan> parts) override {
@@ -240,6 +258,17 @@ Result<std::unique_ptr<Stream>> adopt_socket_stream(EventLoop& loop, FileDescrip
                                                     const Address& listen_address) {
   auto stream = std::make_unique<SocketStream>(loop, listen_address);
   if (auto status = stream->adopt_socket(std::move(socket)); !status) return forward_error(status);
+  return stream;
+}
+
+DetachedStream detach_stream(std::unique_ptr<Stream> stream) {
+  return dynamic_cast<SocketStream&>(*stream).detach_socket();
+}
+
+Result<std::unique_ptr<Stream>> adopt_detached_stream(EventLoop& loop, DetachedStream detached) {
+  auto stream = std::make_unique<SocketStream>(loop, detached.server_address);
+  const Status status = stream->adopt_detached_socket(std::move(detached));
+  if (!status) return forward_error(status);
   return stream;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "io/network.h"
+#include "uring/detached_stream.h"
 #include "uring/event_loop.h"
 #include "uring/resolver.h"
 
@@ -12,5 +13,7 @@ std::unique_ptr<Stream> connect_socket_stream(EventLoop& loop, Resolver& resolve
 // socket was accepted on listen_address.
 Result<std::unique_ptr<Stream>> adopt_socket_stream(EventLoop& loop, FileDescriptor socket,
                                                     const Address& listen_address);
+
+Result<std::unique_ptr<Stream>> adopt_detached_stream(EventLoop& loop, DetachedStream detached);
 
 }  // namespace pairstore

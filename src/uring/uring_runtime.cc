@@ -77,6 +77,10 @@ class LinuxRuntime final : public UringRuntime {
     return listen_on_socket(loop_, address, std::move(on_accept));
   }
 
+  Result<std::unique_ptr<Stream>> adopt_stream(DetachedStream detached) override {
+    return adopt_detached_stream(loop_, std::move(detached));
+  }
+
   Result<std::unique_ptr<DiskFile>> open_disk_file(const std::string& path,
                                                    uint64_t size_if_created) override {
     return open_uring_disk_file(loop_, path, size_if_created);

@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "io/runtime.h"
+#include "uring/detached_stream.h"
 
 namespace pairstore {
 
@@ -30,6 +31,9 @@ class UringRuntime : public Runtime {
     run_until([&task] { return !task.is_running(); });
     return task.take_result();
   }
+
+  // Continues a connection of another event loop on this one. The stream is paused.
+  virtual Result<std::unique_ptr<Stream>> adopt_stream(DetachedStream detached) = 0;
 
   // Thread-safe and async-signal-safe. Callbacks posted before the call run before run() returns.
   virtual void stop() = 0;

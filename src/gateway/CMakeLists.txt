@@ -1,0 +1,1 @@
+pairstore_add_library(gateway pairstore_daemon pairstore_nbd pairstore_uring PkgConfig::netlink)

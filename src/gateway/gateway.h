@@ -1,0 +1,13 @@
+#pragma once
+
+#include "client/cluster_client.h"
+#include "gateway/kernel_device.h"
+
+namespace pairstore {
+
+// Both serve until SIGTERM or SIGINT, and must be called before any other thread exists.
+Status run_socket_gateway(std::span<const VolumeDescription> volumes,
+                          const std::string& socket_path);
+Status run_device_gateway(const VolumeDescription& volume, const KernelDevice& device);
+
+}  // namespace pairstore

@@ -1,0 +1,149 @@
+#include "gateway/worker_group.h"
+
+#include <deque>
+#include <thread>
+
+#include "nbd/transmission_server.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kMaxWorkerCount = 8;
+
+// Its methods are called on the listener's event loop, and run on its own thread.
+class Worker final : public nbd::ConnectionServer {
+ public:
+  Worker(UringRuntime& listener_runtime, std::unique_ptr<UringRuntime> runtime,
+         std::span<const VolumeDescription> volumes, const std::string& instance_name,
+         const NbdLimits& limits)
+      : listener_runtime_(listener_runtime),
+        runtime_(std::move(runtime)),
+        server_(*runtime_, create_exports(volumes, instance_name), limits),
+        thread_([this] { runtime_->run(); }) {}
+
+  ~Worker() override { runtime_->stop(); }
+
+  void open_sessions() override {
+    runtime_->post([this] { server_.open_sessions(); });
+  }
+
+  Task<Status> serve_connection(std::unique_ptr<Stream> stream,
+                                nbd::NegotiatedExport negotiated) override {
+    return run_on_thread([this, detached = detach_stream(std::move(stream)), negotiated]() mutable {
+      return serve_detached_stream(std::move(detached), negotiated);
+    });
+  }
+
+  Task<> shut_down(Duration timeout) override {
+    const auto task = run_on_thread([this, timeout] { return drain_connections(timeout); });
+    co_await task;
+  }
+
+ private:
+  using StartTask = std::move_only_function<Task<Status>()>;
+
+  std::vector<NbdExport> create_exports(std::span<const VolumeDescription> volumes,
+                                        const std::string& instance_name) {
+    std::vector<NbdExport> exports;
+    for (const VolumeDescription& volume : volumes) {
+      const ClusterClientOptions options{
+          .pool_options = {.instance_name = fmt::format("{}:{}", instance_name, volume.name)}};
+      exports.push_back(
+          make_export(clients_.emplace_back(*runtime_, *volume.pool.cluster, options), volume));
+    }
+    return exports;
+  }
+
+  Task<Status> run_on_thread(StartTask start_task) {
+    Completion<Status> completion;
+    runtime_->post([this, start_task = std::move(start_task),
+                    on_complete = completion.make_callback()]() mutable {
+      std::erase_if(tasks_, std::not_fn(&Task<>::is_running));
+      tasks_.push_back(report_result(start_task(), std::move(on_complete)));
+    });
+    co_return co_await completion;
+  }
+
+  Task<> report_result(Task<Status> task, Callback<Status> on_complete) {
+    const Status status = co_await task;
+    listener_runtime_.post(std::bind_front(std::move(on_complete), status));
+  }
+
+  Task<Status> serve_detached_stream(DetachedStream detached, nbd::NegotiatedExport negotiated) {
+    auto stream = runtime_->adopt_stream(std::move(detached));
+    if (!stream) co_return forward_error(stream);
+    const auto transmission = server_.serve_connection(std::move(*stream), negotiated);
+    co_return co_await transmission;
+  }
+
+  Task<Status> drain_connections(Duration timeout) {
+    co_await server_.shut_down(timeout);
+    co_return Status();
+  }
+
+  UringRuntime& listener_runtime_;
+  std::unique_ptr<UringRuntime> runtime_;
+  // While thread_ runs, only it uses these three.
+  std::deque<ClusterClient> clients_;
+  nbd::TransmissionServer server_;
+  std::vector<Task<>> tasks_;
+  std::jthread thread_;
+};
+
+// Export i is export i / n of worker i % n, for n workers.
+class WorkerGroup final : public nbd::ConnectionServer {
+ public:
+  explicit WorkerGroup(std::vector<std::unique_ptr<Worker>> workers)
+      : workers_(std::move(workers)) {}
+
+  void open_sessions() override {
+    for (const auto& worker : workers_) worker->open_sessions();
+  }
+
+  Task<Status> serve_connection(std::unique_ptr<Stream> stream,
+                                nbd::NegotiatedExport negotiated) override {
+    Worker& worker = *workers_[negotiated.export_index % workers_.size()];
+    negotiated.export_index /= workers_.size();
+    return worker.serve_connection(std::move(stream), negotiated);
+  }
+
+  Task<> shut_down(Duration timeout) override {
+    std::vector<Task<>> tasks;
+    tasks.reserve(workers_.size());
+    for (const auto& worker : workers_) tasks.push_back(worker->shut_down(timeout));
+    for (const Task<>& task : tasks) co_await task;
+  }
+
+ private:
+  std::vector<std::unique_ptr<Worker>> workers_;
+};
+
+}  // namespace
+
+NbdExport make_export(ClusterClient& client, const VolumeDescription& volume) {
+  return {volume.name, volume.id, &client.get_pool_client(volume.pool)};
+}
+
+Result<std::unique_ptr<nbd::ConnectionServer>> start_worker_group(
+    UringRuntime& listener_runtime, std::span<const VolumeDescription> volumes,
+    const std::string& instance_name, NbdLimits limits) {
+  // Half of the cores are left to the NBD clients.
+  const size_t worker_count =
+      std::min(volumes.size(),
+               std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxWorkerCount));
+  limits.total_memory_bytes /= worker_count;
+  std::vector<std::vector<VolumeDescription>> volumes_by_worker(worker_count);
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    volumes_by_worker[index % worker_count].push_back(volumes[index]);
+  }
+  std::vector<std::unique_ptr<Worker>> workers;
+  for (const auto& worker_volumes : volumes_by_worker) {
+    auto runtime = UringRuntime::create();
+    if (!runtime) return forward_error(runtime);
+    workers.push_back(std::make_unique<Worker>(listener_runtime, std::move(*runtime),
+                                               worker_volumes, instance_name, limits));
+  }
+  return std::make_unique<WorkerGroup>(std::move(workers));
+}
+
+}  // namespace pairstore

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "nbd/negotiation.h"
+
+namespace pairstore::nbd {
+
+// Serves connections after their handshake.
+class ConnectionServer {
+ public:
+  virtual ~ConnectionServer() = default;
+
+  // Starts to open the session of each export. A failure is logged, and fails every request.
+  virtual void open_sessions() = 0;
+  // stream is paused. Ends as Transmission::serve_requests() does.
+  virtual Task<Status> serve_connection(std::unique_ptr<Stream> stream,
+                                        NegotiatedExport negotiated) = 0;
+  // Stops reading, and waits up to timeout until admitted requests are answered.
+  virtual Task<> shut_down(Duration timeout) = 0;
+};
+
+}  // namespace pairstore::nbd
