@@ -23,6 +23,11 @@ install_packages() {
   ((EUID == 0)) || as_root=(sudo)
   print_heading "Installing ${missing_packages[*]}"
   "${as_root[@]}" apt-get update -qq
+  # The package would create and start a system-wide server, but the tests run their own.
+  if [[ " ${missing_packages[*]} " == *" postgresql-15 "* ]]; then
+    "${as_root[@]}" install -D -m 644 /dev/stdin \
+      /etc/postgresql-common/createcluster.d/pairstore-tests.conf <<<'create_main_cluster = false'
+  fi
   "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
     apt-get install -qq --no-install-recommends "${missing_packages[@]}"
 }

@@ -1,0 +1,131 @@
+"""Debian's PostgreSQL on volumes, with pgbench as its load."""
+
+import contextlib
+import re
+import signal
+import subprocess
+from pathlib import Path
+from typing import Iterator, Sequence
+
+from databases.file_system import FileSystem
+from harness.cluster import COMMAND_TIMEOUT_SECONDS
+from harness.namespace import Namespace
+from harness.waiting import wait_until
+from interop.tools import run_tool
+
+PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+# Small buffers and frequent checkpoints cause reads and writes of data files during every fault.
+SERVER_OPTIONS = ["--shared_buffers=4MB", "--min_wal_size=2MB", "--max_wal_size=8MB",
+                  "--checkpoint_warning=0", "--log_checkpoints=off", "--listen_addresses="]
+COMMITS_PER_PHASE = 500
+CLEAN_SHUTDOWN, IMMEDIATE_SHUTDOWN = signal.SIGINT, signal.SIGQUIT
+# Each pgbench transaction adds one delta to a row of three tables, and records it in a fourth.
+BALANCE_QUERIES = [f"SELECT sum({column}) FROM pgbench_{table}" for column, table in [
+    ("abalance", "accounts"), ("tbalance", "tellers"), ("bbalance", "branches"),
+    ("delta", "history")]]
+
+
+class Postgres:
+    """The data files are on the first of file_systems, and the write-ahead log on the last."""
+
+    def __init__(self, namespace: Namespace, file_systems: Sequence[FileSystem]) -> None:
+        self._file_systems = file_systems
+        self._namespace_prefix = namespace.command_prefix
+        self._run_directory = file_systems[0].mount_point.parent
+        self._prefix = [
+            *namespace.command_prefix, "setpriv", "--reuid=postgres", "--regid=postgres",
+            "--clear-groups", "env", "-i", f"PGDATA={file_systems[0].mount_point}/data",
+            f"PGHOST={self._run_directory}"]
+
+    def create_database(self) -> None:
+        for file_system in self._file_systems:
+            file_system.format_volume()
+        mount_points = [file_system.mount_point for file_system in self._file_systems]
+        with self._mount_volumes():
+            run_tool(*self._namespace_prefix, "chown", "postgres", self._run_directory,
+                     *mount_points)
+            self._run_program("initdb", "--data-checksums", "--wal-segsize=1", "--no-sync",
+                              f"--waldir={mount_points[-1]}/wal")
+        with self.run_until_host_crash():
+            self._run_program("pgbench", "--initialize", "--scale=4")
+
+    @contextlib.contextmanager
+    def run_until_host_crash(self) -> Iterator[None]:
+        """Run the server. On exit, whatever has not reached the volumes is lost."""
+        with self._mount_volumes(), self._run_server(IMMEDIATE_SHUTDOWN):
+            yield
+            # The server would hide a failed read or sync by restarting or by retrying later.
+            assert not re.search("ERROR|PANIC|WARNING", self._read_log())
+            for file_system in self._file_systems:
+                file_system.simulate_host_crash()
+
+    @contextlib.contextmanager
+    def run_pgbench(self) -> Iterator[subprocess.Popen[str]]:
+        command = [*self._prefix, PROGRAM_DIRECTORY / "pgbench", "--client=8", "--time=86400"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as pgbench:
+            try:
+                yield pgbench
+            finally:
+                pgbench.kill()
+
+    def count_commits(self) -> int:
+        return self._query_integer("SELECT count(*) FROM pgbench_history")
+
+    def wait_for_commits(self) -> None:
+        expected_count = self.count_commits() + COMMITS_PER_PHASE
+        wait_until(lambda: self.count_commits() >= expected_count, "pgbench commits")
+        self._file_systems[0].drop_cached_pages()
+
+    def recover_and_verify(self) -> int:
+        """Start the server, check every layer, and return the number of pgbench commits."""
+        with self._mount_volumes():
+            with self._run_server(CLEAN_SHUTDOWN):
+                assert "automatic recovery in progress" in self._read_log()
+                commit_count = self.count_commits()
+                balances = [self._query_integer(query) for query in BALANCE_QUERIES]
+                assert len(set(balances)) == 1, f"the balances differ: {balances}"
+                self._run_program("pg_amcheck", "--all", "--install-missing", "--heapallindexed",
+                                  "--parent-check")
+            self._run_program("pg_checksums", "--check")
+        for file_system in self._file_systems:
+            file_system.check_consistency()
+        return commit_count
+
+    @contextlib.contextmanager
+    def _mount_volumes(self) -> Iterator[None]:
+        with contextlib.ExitStack() as mounts:
+            for file_system in self._file_systems:
+                mounts.enter_context(file_system.mount_volume())
+            yield
+
+    @contextlib.contextmanager
+    def _run_server(self, stop_signal: int) -> Iterator[None]:
+        command = [*self._prefix, PROGRAM_DIRECTORY / "postgres", "-k", self._run_directory]
+        with (self._run_directory / "log").open("w") as log_file:
+            server = subprocess.Popen([*command, *SERVER_OPTIONS], stderr=log_file)
+        try:
+            wait_until(lambda: server.poll() or "ready to accept connections" in self._read_log(),
+                       "PostgreSQL starts", COMMAND_TIMEOUT_SECONDS)
+            yield
+        finally:
+            server.send_signal(stop_signal)
+            server.wait(COMMAND_TIMEOUT_SECONDS)
+            print(self._read_log())  # pytest shows it after a failure.
+
+    def _read_log(self) -> str:
+        return (self._run_directory / "log").read_text()
+
+    def _run_program(self, name: str, *arguments: str) -> str:
+        return run_tool(*self._prefix, PROGRAM_DIRECTORY / name, *arguments)
+
+    def _query_integer(self, query: str) -> int:
+        return int(self._run_program("psql", "--no-psqlrc", "--tuples-only", "--command", query))
+
+
+def stop_pgbench(pgbench: subprocess.Popen[str]) -> int:
+    """Check that no transaction has failed, and return the number of acknowledged commits."""
+    pgbench.send_signal(signal.SIGALRM)  # As if --time had expired.
+    report = pgbench.communicate(timeout=COMMAND_TIMEOUT_SECONDS)[0]
+    print(report)
+    assert pgbench.returncode == 0 and "number of failed transactions: 0 " in report
+    return int(re.findall(r"transactions actually processed: (\d+)", report)[0])
