@@ -10,6 +10,7 @@ void add_snapshot_commands(Command& root);
 // Adds takeover, giveback and test-alert.
 void add_failover_commands(Command& root);
 void add_disk_commands(Command& root);
+void add_nvme_commands(Command& root);
 void add_check_command(Command& root);
 void add_dev_commands(Command& root);
 // Adds controller, shelf and watchdog.

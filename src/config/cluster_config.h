@@ -21,6 +21,9 @@ struct ControllerConfig {
   Address address;        // For hosts, operators and the partner's watchdog.
   Address link_address;   // This controller's end of the pair link.
   std::string directory;  // Holds the file "journal".
+  Address nvme_address;   // For NVMe/TCP hosts. Optional.
+
+  [[nodiscard]] bool has_nvme_target() const { return nvme_address.port != 0; }
 };
 
 struct ShelfConfig {

@@ -77,6 +77,7 @@ void read_nodes(TableReader& pair_table, std::string_view key, const fs::path& b
     table.read_value("address", parse_address, node.address);
     if constexpr (std::is_same_v<NodeConfig, ControllerConfig>) {
       table.read_value("link_address", parse_address, node.link_address);
+      table.read_value("nvme_address", parse_address, node.nvme_address);
       table.check_keys({"link_address"});
     }
     table.check_keys({"name", "address"});

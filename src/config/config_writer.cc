@@ -48,6 +48,9 @@ void write_pair(std::ostream& output, const PairConfig& pair, const std::string&
     output << "\n[[pairs.controllers]]\n";
     write_node(output, controller, base_directory);
     write_string(output, "link_address", controller.link_address.to_string());
+    if (controller.has_nvme_target()) {
+      write_string(output, "nvme_address", controller.nvme_address.to_string());
+    }
   }
   for (const ShelfConfig& shelf : pair.shelves) {
     output << "\n[[pairs.shelves]]\n";

@@ -75,6 +75,9 @@ class Validator {
       check_node(controller, pool_count);
       register_name(get_watchdog_name(controller));
       register_ports(controller.link_address, pool_count, "link_address of " + controller.name);
+      if (controller.has_nvme_target()) {
+        register_ports(controller.nvme_address, pool_count, "nvme_address of " + controller.name);
+      }
     }
     for (const ShelfConfig& shelf : pair.shelves) check_node(shelf, pool_count);
     for (const PoolConfig& pool : pair.pools) check_pool(pool);

@@ -1,1 +1,1 @@
-pairstore_add_library(controller pairstore_ha)
+pairstore_add_library(controller pairstore_ha pairstore_nvme)

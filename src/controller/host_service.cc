@@ -1,31 +1,12 @@
 #include "controller/host_service.h"
 
-#include "controller/refusal_audit.h"
+#include "ha/refusal_audit.h"
 
 namespace pairstore {
 namespace {
 
-constexpr uint64_t kRequestOverheadBytes = 256;
-constexpr uint64_t kMaxBytesPerConnection = 16 * kMiB;
-// Beyond this total, each connection is held to kMinBytesPerConnection.
-constexpr uint64_t kMaxTotalBytes = 256 * kMiB;
-constexpr uint64_t kMinBytesPerConnection = 256 * kKiB;
 // Frees the connection slots and buffers of hosts that have vanished or do not read.
 constexpr int kSilentTimeoutsBeforeClose = 30;
-
-uint64_t get_held_bytes(const HostRequest& request) {
-  switch (request.opcode) {
-    case HostOpcode::kRead:
-    case HostOpcode::kWrite:
-      return kRequestOverheadBytes + request.length;
-    case HostOpcode::kZero:
-      return kRequestOverheadBytes;
-    case HostOpcode::kMapAllocation:
-      return kMaxTransferSize;
-    default:
-      return kMaxCommandSize;
-  }
-}
 
 void send_reply_frame(Connection& connection, const HostRequest& request,
                       const Result<ByteSpan>& result, Lsn committed_lsn) {
@@ -67,9 +48,9 @@ void HostService::start_serving(PoolServer& server, const proto::OwnerAnnounceme
   set_announcement(announcement);
 }
 
-void HostService::stop_serving() {
+void HostService::stop_serving(bool /*is_handover*/) {
   server_ = nullptr;
-  total_held_bytes_ = 0;
+  flow_control_ = {};
   for (auto& [connection_id, host] : hosts_) {
     host.held_bytes = 0;
     update_flow_control(host);
@@ -85,12 +66,11 @@ void HostService::set_offline_reason(const std::string& reason) {
 
 void HostService::send_reply(const RequestContext& context, const Result<ByteSpan>& result,
                              Lsn committed_lsn) {
-  const uint64_t held_bytes = get_held_bytes(context.request);
-  total_held_bytes_ -= held_bytes;
+  flow_control_.remove_request(context.request);
   const auto entry = hosts_.find(context.connection_id);
   if (entry == hosts_.end()) return;
   Host& host = entry->second;
-  host.held_bytes -= held_bytes;
+  host.held_bytes -= FlowControl::get_held_bytes(context.request);
   if (!result) {
     audit_refusal(pool_name_, host.connection->get_principal(), context.request, result.error());
   }
@@ -117,8 +97,8 @@ void HostService::handle_frame(uint64_t connection_id, Host& host, FrameType typ
                      make_error(ErrorCode::kNotOwner, "this controller does not serve the pool"),
                      0);
   } else {
-    host.held_bytes += get_held_bytes(*request);
-    total_held_bytes_ += get_held_bytes(*request);
+    host.held_bytes += FlowControl::get_held_bytes(*request);
+    flow_control_.add_request(*request);
   }
   if (server_ != nullptr) {
     server_->handle_request({.connection_id = connection_id,
@@ -130,9 +110,8 @@ void HostService::handle_frame(uint64_t connection_id, Host& host, FrameType typ
 }
 
 void HostService::update_flow_control(Host& host) const {
-  const uint64_t limit =
-      total_held_bytes_ > kMaxTotalBytes ? kMinBytesPerConnection : kMaxBytesPerConnection;
-  const bool is_over_limit = host.held_bytes + host.connection->get_queued_bytes() > limit;
+  const bool is_over_limit =
+      flow_control_.is_over_limit(host.held_bytes + host.connection->get_queued_bytes());
   if (is_over_limit == host.is_paused) return;
   host.is_paused = is_over_limit;
   host.connection->set_reading_paused(is_over_limit);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "controller/relay_service.h"
+#include "ha/flow_control.h"
 #include "ha/host_front_end.h"
 
 namespace pairstore {
@@ -17,7 +18,7 @@ class HostService final : public HostFrontEnd {
   [[nodiscard]] RelayService& get_relays() { return relays_; }
 
   void start_serving(PoolServer& server, const proto::OwnerAnnouncement& announcement) override;
-  void stop_serving() override;
+  void stop_serving(bool is_handover) override;
   void set_offline_reason(const std::string& reason) override;
   [[nodiscard]] size_t get_host_count() const override { return host_count_; }
   [[nodiscard]] size_t get_relay_count() const override { return relays_.get_relay_count(); }
@@ -47,7 +48,7 @@ class HostService final : public HostFrontEnd {
   std::string encoded_announcement_;
   std::map<uint64_t, Host> hosts_;  // By connection ID.
   uint64_t last_connection_id_ = 0;
-  uint64_t total_held_bytes_ = 0;
+  FlowControl flow_control_;
   size_t host_count_ = 0;
   PeriodicTimer tick_timer_;
 };

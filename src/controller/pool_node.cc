@@ -2,6 +2,7 @@
 
 #include "base/audit.h"
 #include "controller/admin_service.h"
+#include "controller/combined_front_end.h"
 #include "controller/host_service.h"
 #include "protocol/endpoints.h"
 
@@ -18,6 +19,8 @@ class Services {
         partner_endpoint_(get_link_endpoint(options.pool, 1 - options.controller_index)),
         connection_limiter_(options.pool.get_settings().connections),
         hosts_(runtime, options.pool),
+        nvme_target_(runtime, options.pool, options.controller_index),
+        front_end_(hosts_, nvme_target_),
         coordinator_({.runtime = runtime,
                       .link_network = link_network,
                       .pool = options.pool,
@@ -25,7 +28,7 @@ class Services {
                       .incarnation = options.incarnation,
                       .master_key = options.master_key,
                       .journal = journal,
-                      .hosts = hosts_}),
+                      .hosts = front_end_}),
         admin_(coordinator_) {}
 
   Status listen(Runtime& runtime, Network& network, const Endpoint& endpoint, bool is_link) {
@@ -38,6 +41,8 @@ class Services {
     listeners_.push_back(std::move(*listener));
     return {};
   }
+
+  Status listen_for_nvme() { return nvme_target_.listen(); }
 
   [[nodiscard]] proto::PoolStatus get_status() const { return coordinator_.get_status(); }
 
@@ -88,6 +93,8 @@ class Services {
   Endpoint partner_endpoint_;
   ConnectionLimiter connection_limiter_;
   HostService hosts_;
+  nvme::Target nvme_target_;
+  CombinedFrontEnd front_end_;
   Coordinator coordinator_;
   AdminService admin_;
   std::vector<std::unique_ptr<Listener>> listeners_;
@@ -102,6 +109,7 @@ class ControllerPoolNode final : public PoolNode {
     const size_t index = options.controller_index;
     Status status = services_->listen(
         runtime, runtime, get_controller_endpoint(options.pool, index), /*is_link=*/false);
+    if (status) status = services_->listen_for_nvme();
     if (!status) return status;
     return services_->listen(runtime, link_network, get_link_endpoint(options.pool, index),
                              /*is_link=*/true);

@@ -44,6 +44,7 @@ Status assign_ports(ClusterConfig& config, uint64_t base_port) {
       controller.link_address = allocate_address();
     }
     for (ShelfConfig& shelf : pair.shelves) shelf.address = allocate_address();
+    for (ControllerConfig& node : pair.controllers) node.nvme_address = allocate_address();
   }
   if (next_port - 1 <= UINT16_MAX) return {};
   return make_error(

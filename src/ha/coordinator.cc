@@ -56,6 +56,9 @@ Task<TakeoverRequest> Coordinator::stand_by() {
     const Status& readiness = standby_.get_readiness();
     const bool is_offline = !readiness && (get_record().current_owner() == node_.get_name() ||
                                            standby_.find_partner_failure());
+    const bool is_current = replica_.is_indexed && standby_.get_mailbox_status() &&
+                            get_record().mirror_state() == proto::MIRROR_STATE_IN_SYNC;
+    hosts_.set_pool_state(is_current ? &replica_.state : nullptr);
     hosts_.set_offline_reason(is_offline ? readiness.error().message : "");
     partner_.publish_status();
     co_await condition_.wait_until([this] { return has_unhandled_change_; },
@@ -87,7 +90,7 @@ Task<> Coordinator::own_pool(const TakeoverRequest& request) {
   std::optional<proto::MailboxRecord> served_record;
   if (is_serving()) {
     served_record = get_record();
-    hosts_.stop_serving();
+    hosts_.stop_serving(/*is_handover=*/cause.code == ErrorCode::kNotOwner);
     logger_.log_info("stopped serving epoch {}: {}", ownership_->get_epoch(), cause.message);
   } else {
     logger_.log_warning("could not take the pool: {}", cause.message);
@@ -118,6 +121,7 @@ Task<> Coordinator::take_and_serve_pool(const TakeoverRequest& request) {
   announcement.set_epoch(ownership_->get_epoch());
   announcement.set_last_lsn(replica_.get_ring().get_head().lsn);
   announcement.set_data_generation(get_record().data_generation());
+  hosts_.set_pool_state(&replica_.state);
   hosts_.start_serving(ownership_->get_server(), announcement);
   record_probe("takeover.serving");
   partner_.publish_status();

@@ -7,9 +7,13 @@ namespace pairstore {
 // The hosts' connections, as the coordinator sees them.
 class HostFrontEnd : public ReplySink {
  public:
+  // state stays current until the next call. It is null unless this controller is the pool's owner
+  // or its in_sync partner.
+  virtual void set_pool_state(const PoolState* /*state*/) {}
   // Announces the epoch, and passes requests to server until stop_serving().
   virtual void start_serving(PoolServer& server, const proto::OwnerAnnouncement& announcement) = 0;
-  virtual void stop_serving() = 0;
+  // After a handover, no unanswered request has been journaled.
+  virtual void stop_serving(bool is_handover) = 0;
   virtual void set_offline_reason(const std::string& reason) = 0;
 
   // The hosts that have reached this controller directly within detection.host_timeout.

@@ -32,6 +32,7 @@ Status PoolState::load_checkpoint(ByteSpan metadata) {
   checkpoint_metadata_ = view_as_text(metadata);
   allocation_bytes_ = 0;
   read_barrier_offset_ = 0;
+  ++metadata_version_;
   return {};
 }
 
@@ -110,6 +111,7 @@ Status PoolState::apply_command(const Record& record) {
   if (!command) return make_malformed_record_error(record);
   switch (command->operation_case()) {
     case proto::JournalCommand::kHostCommand:
+      ++metadata_version_;
       return apply_host_command(command->host_command(), record.header.client_id);
     case proto::JournalCommand::kOpenSession:
       return sessions_.open_session(command->open_session(), record.header.epoch);

@@ -52,6 +52,8 @@ class PoolState {
   [[nodiscard]] uint64_t get_allocation_bytes() const { return allocation_bytes_; }
   // The end of the last record that can affect a read other than by supplying its data.
   [[nodiscard]] uint64_t get_read_barrier_offset() const { return read_barrier_offset_; }
+  // Increases whenever the catalog may have changed. Local to this process.
+  [[nodiscard]] uint64_t get_metadata_version() const { return metadata_version_; }
 
  private:
   Status apply_effect(const Record& record);
@@ -73,6 +75,7 @@ class PoolState {
   std::string checkpoint_metadata_;
   uint64_t allocation_bytes_ = 0;
   uint64_t read_barrier_offset_ = 0;
+  uint64_t metadata_version_ = 0;
 };
 
 }  // namespace pairstore

@@ -7,8 +7,6 @@
 namespace pairstore {
 namespace {
 
-constexpr size_t kMaxVolumeCount = 16384;
-
 Status check_writable(const std::string& name) {
   if (!is_snapshot_name(name)) return {};
   return make_error(ErrorCode::kReadOnly,

@@ -9,6 +9,8 @@
 
 namespace pairstore {
 
+inline constexpr size_t kMaxVolumeCount = 16384;  // Per pool, with snapshots.
+
 using Volume = proto::PoolMetadata::Volume;
 
 // The names and sizes of a pool's volumes. A snapshot is a read-only volume named VOLUME@SNAPSHOT.

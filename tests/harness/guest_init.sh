@@ -25,6 +25,7 @@ echo /overrides/modprobe >/proc/sys/kernel/modprobe
 ip link set lo up
 ip link set eth0 up
 ip address add 10.0.2.15/24 dev eth0
+ip route add default via 10.0.2.2
 
 # A request is a script in Base64. A reply is the exit status, and the output in Base64.
 set +e

@@ -5,7 +5,7 @@ import random
 import socket
 from typing import Iterator
 
-PORTS_PER_RANGE = 64
+PORTS_PER_RANGE = 128
 # Below the kernel's range of ephemeral ports.
 FIRST_PORTS = range(20000, 32000, PORTS_PER_RANGE)
 

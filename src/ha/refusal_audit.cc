@@ -1,4 +1,4 @@
-#include "controller/refusal_audit.h"
+#include "ha/refusal_audit.h"
 
 #include "base/audit.h"
 

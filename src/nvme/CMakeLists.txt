@@ -1,0 +1,1 @@
+pairstore_add_library(nvme pairstore_ha)
