@@ -10,8 +10,20 @@ namespace {
 
 constexpr size_t kMaxOutstandingGroupCount = 2;
 constexpr size_t kMaxWritesPerShelf = 8;
+constexpr Duration kLagCheckInterval = std::chrono::milliseconds(10);
+constexpr Duration kHedgeDuration = std::chrono::milliseconds(500);
 
 }  // namespace
+
+DiskLogWriter::DiskLogWriter(Clock& clock, JournalRing& ring, ShelfReservation& reservation,
+                             const Logger& logger, Callback<> on_progress)
+    : clock_(clock),
+      ring_(ring),
+      reservation_(reservation),
+      logger_(logger),
+      on_progress_(std::move(on_progress)),
+      spare_shelf_index_(reservation.get_epoch() % kShelfCount),
+      lag_timer_(clock.create_timer([this] { check_for_lagging_shelf(); })) {}
 
 void DiskLogWriter::start(uint64_t start_offset) {
   is_running_ = true;
@@ -28,16 +40,16 @@ void DiskLogWriter::write_group() {
   ring_.pad_to_block(reservation_.get_epoch());
   end_offset_ = ring_.get_head().offset;
   group_end_offsets_.push_back(end_offset_);
-  for (size_t index = 0; index < kShelfCount; ++index) send_writes(index);
+  send_writes_to_all();
+  if (!lag_timer_->is_pending()) lag_timer_->start(kLagCheckInterval);
 }
 
 void DiskLogWriter::retry_failed_writes() {
   for (size_t index = 0; index < kShelfCount; ++index) {
     ShelfLog& log = shelf_logs_[index];
-    if (!log.has_failed || log.pending_count > 0) continue;
-    log = {.durable_offset = log.durable_offset};
-    send_writes(index);
+    if (log.has_failed && log.pending_count == 0) log = {.durable_offset = log.durable_offset};
   }
+  send_writes_to_all();
 }
 
 void DiskLogWriter::handle_shelf_change(size_t shelf_index) {
@@ -47,9 +59,40 @@ void DiskLogWriter::handle_shelf_change(size_t shelf_index) {
   retry_failed_writes();
 }
 
+bool DiskLogWriter::is_writable(size_t shelf_index) const {
+  return !shelf_logs_[shelf_index].has_failed && reservation_.is_voting(shelf_index);
+}
+
+bool DiskLogWriter::is_spare_needed() const {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (index != spare_shelf_index_ && (!is_writable(index) || is_failing_[index])) return true;
+  }
+  return hedge_end_time_.has_value();
+}
+
+// Slowness of all shelves at once is no reason to add the spare's writes to their load.
+void DiskLogWriter::check_for_lagging_shelf() {
+  const auto [slowest, fastest] =
+      std::ranges::minmax_element(shelf_logs_, {}, &ShelfLog::durable_offset);
+  if (durable_offset_ < std::exchange(leading_offset_, fastest->durable_offset)) {
+    record_probe("disk_log.hedged");
+    hedge_end_time_ = clock_.get_time() + kHedgeDuration;
+  } else if (hedge_end_time_ && clock_.get_time() >= hedge_end_time_) {
+    hedge_end_time_.reset();
+    spare_shelf_index_ = static_cast<size_t>(slowest - shelf_logs_.begin());
+  }
+  send_writes_to_all();
+  if (is_running_ && !group_end_offsets_.empty()) lag_timer_->start(kLagCheckInterval);
+}
+
+void DiskLogWriter::send_writes_to_all() {
+  for (size_t index = 0; index < kShelfCount; ++index) send_writes(index);
+}
+
 void DiskLogWriter::send_writes(size_t shelf_index) {
+  if (!is_running_ || !is_writable(shelf_index)) return;
+  if (shelf_index == spare_shelf_index_ && !is_spare_needed()) return;
   ShelfLog& log = shelf_logs_[shelf_index];
-  if (!is_running_ || log.has_failed || !reservation_.is_voting(shelf_index)) return;
   const uint64_t first_offset =
       align_down(std::max(start_offset_, ring_.get_tail().offset), kBlockSize);
   if (log.durable_offset < first_offset) {
@@ -85,6 +128,7 @@ void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset,
     record_probe("disk_log.write_failed");
     if (!was_failing) logger_.log_warning("a disk log write failed: {}", reply.error().message);
     log.has_failed = true;
+    send_writes_to_all();
     return;
   }
   std::ranges::find(log.writes, end_offset, &Write::end_offset)->is_complete = true;

@@ -7,17 +7,14 @@
 
 namespace pairstore {
 
-// Copies the journal ring to the three log disks, at the same offsets, with durable writes. Each
-// shelf advances at its own speed, so a slow one needs no queue: it catches up from the ring.
+// Copies the journal ring to the log disks, at the same offsets, with durable writes. Each shelf
+// advances at its own speed, so a slow one needs no queue: it catches up from the ring. While two
+// shelves keep pace with each other, the third is a spare and is not written.
 class DiskLogWriter {
  public:
   // on_progress is called when get_durable_offset() has advanced.
-  DiskLogWriter(JournalRing& ring, ShelfReservation& reservation, const Logger& logger,
-                Callback<> on_progress)
-      : ring_(ring),
-        reservation_(reservation),
-        logger_(logger),
-        on_progress_(std::move(on_progress)) {}
+  DiskLogWriter(Clock& clock, JournalRing& ring, ShelfReservation& reservation,
+                const Logger& logger, Callback<> on_progress);
 
   void start(uint64_t start_offset);
   void stop() { is_running_ = false; }
@@ -46,9 +43,14 @@ class DiskLogWriter {
     bool has_failed = false;  // writes is void, and no write may start until none is pending.
   };
 
+  [[nodiscard]] bool is_writable(size_t shelf_index) const;
+  [[nodiscard]] bool is_spare_needed() const;
+  void check_for_lagging_shelf();
+  void send_writes_to_all();
   void send_writes(size_t shelf_index);
   void handle_write_reply(size_t shelf_index, uint64_t end_offset, const Result<ByteSpan>& reply);
 
+  Clock& clock_;
   JournalRing& ring_;
   ShelfReservation& reservation_;
   const Logger& logger_;
@@ -60,6 +62,11 @@ class DiskLogWriter {
   std::deque<uint64_t> group_end_offsets_;  // After durable_offset_.
   std::array<ShelfLog, kShelfCount> shelf_logs_;
   std::array<bool, kShelfCount> is_failing_{};  // The last write failed, which has been logged.
+  size_t spare_shelf_index_;
+  std::optional<TimePoint> hedge_end_time_;  // Until then, the spare is written too.
+  // The fastest shelf's offset at the last check. A majority should have reached it by the next.
+  uint64_t leading_offset_ = 0;
+  std::unique_ptr<Timer> lag_timer_;
 };
 
 }  // namespace pairstore

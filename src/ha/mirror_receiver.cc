@@ -111,6 +111,7 @@ Status MirrorReceiver::handle_append(FrameType type, ByteSpan body) {
   if (append->committed > replica_.committed && ring.contains(append->committed)) {
     replica_.committed = append->committed;
   }
+  replica_.journal.prefault_ahead_of_head();
   check_id_ = append->check_id;
   if (!acknowledgement_timer_->is_pending()) acknowledgement_timer_->start(Duration::zero());
   return {};

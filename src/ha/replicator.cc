@@ -29,7 +29,7 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
       ring_(node.replica.get_ring()),
       mailbox_(mailbox),
       callbacks_(std::move(callbacks)),
-      disk_log_(ring_, mailbox.get_reservation(), node.logger,
+      disk_log_(node.runtime, ring_, mailbox.get_reservation(), node.logger,
                 [this] {
                   advance_commit();
                   request_commit();
@@ -180,6 +180,7 @@ void Replicator::handle_mirror_change() {
 }
 
 void Replicator::flush_records() {
+  node_.replica.journal.prefault_ahead_of_head();
   disk_log_.write_group();
   const JournalPosition& last_flushed =
       flushed_positions_.empty() ? get_committed_position() : flushed_positions_.back();

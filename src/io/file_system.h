@@ -38,6 +38,8 @@ class MappedRegion {
   virtual ~MappedRegion() = default;
 
   [[nodiscard]] virtual MutableByteSpan get_bytes() = 0;
+  // A hint that the range will be stored to soon, so that those stores need not fault.
+  virtual void prefault(size_t /*offset*/, size_t /*length*/) {}
   // Blocks until the first length bytes are durable.
   virtual Status sync(size_t length) = 0;
 };

@@ -30,6 +30,9 @@ class JournalRegion {
   // Syncs the region, after which its ID survives a reboot. The ring must not change afterwards.
   Status close();
 
+  // Call as the head advances.
+  void prefault_ahead_of_head();
+
   [[nodiscard]] JournalRing& get_ring() { return ring_; }
   [[nodiscard]] const JournalRing& get_ring() const { return ring_; }
   [[nodiscard]] uint64_t get_journal_id() const { return get_header().journal_id; }
@@ -59,6 +62,7 @@ class JournalRegion {
 
   std::unique_ptr<MappedRegion> mapping_;
   JournalRing ring_;
+  std::optional<uint64_t> prefaulted_offset_;
 };
 
 // Returns a random ID. It is never 0, which stands for no journal.

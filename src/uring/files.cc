@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <condition_variable>
 #include <filesystem>
 #include <thread>
 
@@ -54,7 +55,10 @@ Status lock_file(const FileDescriptor& file, const std::string& path) {
 class FileMapping final : public MappedRegion {
  public:
   FileMapping(std::string path, MutableByteSpan bytes) : path_(std::move(path)), bytes_(bytes) {}
-  ~FileMapping() override { munmap(bytes_.data(), bytes_.size()); }
+  ~FileMapping() override {
+    prefault_thread_ = {};
+    munmap(bytes_.data(), bytes_.size());
+  }
 
   MutableByteSpan get_bytes() override { return bytes_; }
 
@@ -64,9 +68,34 @@ class FileMapping final : public MappedRegion {
     return {};
   }
 
+  void prefault(size_t offset, size_t length) override {
+    {
+      const std::lock_guard lock(mutex_);
+      prefault_range_ = bytes_.subspan(offset, length);
+    }
+    prefault_condition_.notify_one();
+  }
+
  private:
+  // Writeback write-protects a page, and the fault on the next store can wait for the file system's
+  // journal. This thread takes those faults instead of the event loop.
+  void run_prefaults(const std::stop_token& stop_token) {
+    std::unique_lock lock(mutex_);
+    while (
+        prefault_condition_.wait(lock, stop_token, [this] { return !prefault_range_.empty(); })) {
+      const MutableByteSpan range = std::exchange(prefault_range_, {});
+      lock.unlock();
+      madvise(range.data(), range.size(), MADV_POPULATE_WRITE);
+      lock.lock();
+    }
+  }
+
   std::string path_;
   MutableByteSpan bytes_;
+  std::mutex mutex_;
+  std::condition_variable_any prefault_condition_;
+  MutableByteSpan prefault_range_;
+  std::jthread prefault_thread_{std::bind_front(&FileMapping::run_prefaults, this)};
 };
 
 }  // namespace
