@@ -6,6 +6,9 @@
 
 namespace pairstore {
 
+// The timer delay with which a long computation lets the event loop handle other events.
+inline constexpr Duration kYieldDelay(1);
+
 // A reusable one-shot timer. Destroying it cancels it, which is allowed inside its own callback.
 class Timer {
  public:

@@ -20,7 +20,7 @@ Task<> sleep_for(Clock& clock, Duration delay) {
   co_await expiry;
 }
 
-Task<> yield_to_event_loop(Clock& clock) { return sleep_for(clock, Duration(1)); }
+Task<> yield_to_event_loop(Clock& clock) { return sleep_for(clock, kYieldDelay); }
 
 void Condition::notify_all() {
   for (Timer* waiter : waiters_) waiter->start(Duration::zero());

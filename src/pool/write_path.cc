@@ -71,7 +71,7 @@ void WritePath::admit_queued_requests() {
   const uint64_t end_offset = ring_.get_head().offset + kMaxAdmittedBytesPerIteration;
   while (!queue_.is_empty()) {
     if (ring_.get_head().offset >= end_offset) {
-      admission_timer_->start(Duration(1));
+      admission_timer_->start(kYieldDelay);
       return;
     }
     const QueuedRequest& front = queue_.get_front();

@@ -4,8 +4,6 @@ namespace pairstore {
 namespace {
 
 constexpr Duration kSliceDuration = std::chrono::microseconds(50);
-// The shortest timer delay that lets other events run first.
-constexpr Duration kYieldDelay(1);
 
 }  // namespace
 

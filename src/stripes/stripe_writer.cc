@@ -5,10 +5,11 @@
 namespace pairstore::stripes {
 namespace {
 
-constexpr uint64_t kMaxPendingBytes = 8 * kMiB;
+// Disk log writes, reads and the reservation of a takeover queue behind this much.
+constexpr uint64_t kMaxPendingBytes = 1536 * kKiB;
 // Host requests share the event loop, so one iteration stops sending after this many bytes.
-constexpr size_t kSendBytesPerIteration = 256 * kKiB;
-constexpr Duration kNextIterationDelay(1);
+constexpr size_t kSendBytesPerIteration = 64 * kKiB;
+
 constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
 
 }  // namespace
@@ -84,7 +85,7 @@ void StripeWriter::finish_stripe(SegmentId segment_id) {
   StripeBuffer& stripe = *finished_stripes_.emplace_back(std::move(entry.mapped()));
   stripe.finish_stripe();
   attempt_->pending_bytes += stripe.get_column(0).size() * stripe.get_segment().column_count;
-  if (!send_timer_->is_pending()) send_timer_->start(kNextIterationDelay);
+  if (!send_timer_->is_pending()) send_timer_->start(kYieldDelay);
 }
 
 void StripeWriter::send_finished_stripes() {
@@ -98,7 +99,7 @@ void StripeWriter::send_finished_stripes() {
     finished_stripes_.pop_front();
     progress_.notify_all();
   }
-  if (!finished_stripes_.empty()) send_timer_->start(kNextIterationDelay);
+  if (!finished_stripes_.empty()) send_timer_->start(kYieldDelay);
 }
 
 size_t StripeWriter::send_column(const StripeBuffer& stripe, size_t column) {

@@ -5,6 +5,11 @@
 #include <algorithm>
 
 namespace pairstore {
+namespace {
+
+constexpr Duration kMaxBackgroundDuration = std::chrono::milliseconds(10);
+
+}  // namespace
 
 void EventLoop::run_iteration(Duration max_wait) {
   wait_for_events(max_wait);
@@ -16,7 +21,20 @@ void EventLoop::run_iteration(Duration max_wait) {
       source->handle_events(event.events);
   }
   ready_events_ = {};
+  timers_.run_zero_delay_timers();
+  flush_sources();
+  const Duration event_duration = get_time() - wake_time;
+  poll_policy_.record_work(event_duration);
+  run_background_work(wake_time, event_duration);
+}
+
+// Checkpoints run in short slices on timers. They get as much time as the events have just taken:
+// one slice per iteration would starve them under the load that needs them most.
+void EventLoop::run_background_work(TimePoint wake_time, Duration event_duration) {
+  const TimePoint end_time = get_time() + std::min(event_duration, kMaxBackgroundDuration);
   timers_.run_expired_timers(wake_time);
+  while (timers_.run_yielded_timers() && get_time() < end_time) {
+  }
   flush_sources();
 }
 

@@ -34,6 +34,7 @@ class EventLoop {
   void wait_for_events(Duration max_wait);
   // Sets ready_events_. Returns false if there are none after timeout.
   bool collect_events(Duration timeout);
+  void run_background_work(TimePoint wake_time, Duration event_duration);
   void flush_sources();
 
   FileDescriptor epoll_;

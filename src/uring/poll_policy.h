@@ -12,12 +12,16 @@ namespace pairstore {
 class PollPolicy {
  public:
   static constexpr Duration kPollWindow = std::chrono::microseconds(200);
+  static constexpr Duration kMaxMeanWorkDuration = std::chrono::microseconds(60);
   static constexpr Duration kContentionThreshold = std::chrono::microseconds(500);
   static constexpr Duration kContentionBackoff = std::chrono::milliseconds(100);
 
   // Returns until when a loop that becomes idle at now polls.
   [[nodiscard]] TimePoint get_poll_deadline(TimePoint now) const {
-    return credit_ >= kMinCredit && now >= backoff_end_time_ ? now + kPollWindow : now;
+    return credit_ >= kMinCredit && mean_work_duration_ < kMaxMeanWorkDuration &&
+                   now >= backoff_end_time_
+               ? now + kPollWindow
+               : now;
   }
 
   // The loop was idle for idle_time, until an event or else until a timer's deadline.
@@ -27,6 +31,12 @@ class PollPolicy {
     } else if (has_event) {
       credit_ = std::min(credit_ + 1, kMaxCredit);
     }
+  }
+
+  // Handling the events of one iteration took duration. Long iterations mean deep queues, which
+  // hide a wake-up.
+  void record_work(Duration duration) {
+    mean_work_duration_ += (std::min(duration, kPollWindow) - mean_work_duration_) / kMeanWindow;
   }
 
   // One sched_yield() between two polls lasted from start_time to end_time.
@@ -39,8 +49,10 @@ class PollPolicy {
  private:
   static constexpr int kMinCredit = 4;
   static constexpr int kMaxCredit = 16;
+  static constexpr int kMeanWindow = 64;
 
   int credit_ = 0;
+  Duration mean_work_duration_{};
   TimePoint backoff_end_time_;
 };
 

@@ -70,6 +70,9 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
     // Also on connecting sockets, so that their source ports do not block a restarting server.
     set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
     set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+    // BBR, a common default, paces with timers and periodically shrinks its window to 4 packets.
+    // Reno is the one algorithm that every kernel lets any user select.
+    set_option(socket, IPPROTO_TCP, TCP_CONGESTION, "reno");
     set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
     set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
     set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);

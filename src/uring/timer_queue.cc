@@ -1,6 +1,6 @@
 #include "uring/timer_queue.h"
 
-#include <optional>
+#include <utility>
 
 namespace pairstore {
 
@@ -13,20 +13,20 @@ class TimerQueue::QueuedTimer final : public Timer {
   void start(Duration delay) override {
     cancel();
     TimePoint deadline;
-    if (delay > Duration::zero()) {
+    if (delay > kYieldDelay) {
       const TimePoint now = queue_.get_time();
       deadline = now + std::min(delay, TimePoint::max() - now);
     }
     key_ = Key(deadline, queue_.start_count_++);
-    queue_.pending_timers_.emplace(*key_, this);
+    map_ = delay == kYieldDelay ? &queue_.yielded_timers_ : &queue_.pending_timers_;
+    map_->emplace(key_, this);
   }
 
   void cancel() override {
-    if (key_) queue_.pending_timers_.erase(*key_);
-    key_.reset();
+    if (map_ != nullptr) std::exchange(map_, nullptr)->erase(key_);
   }
 
-  [[nodiscard]] bool is_pending() const override { return key_.has_value(); }
+  [[nodiscard]] bool is_pending() const override { return map_ != nullptr; }
 
   void run_callback() {
     cancel();
@@ -37,7 +37,8 @@ class TimerQueue::QueuedTimer final : public Timer {
  private:
   TimerQueue& queue_;
   std::shared_ptr<Callback<>> on_expiry_;
-  std::optional<Key> key_;
+  TimerMap* map_ = nullptr;  // Holds this timer while it is pending.
+  Key key_;
 };
 
 std::unique_ptr<Timer> TimerQueue::create_timer(Callback<> on_expiry) {
@@ -45,11 +46,24 @@ std::unique_ptr<Timer> TimerQueue::create_timer(Callback<> on_expiry) {
 }
 
 TimePoint TimerQueue::get_next_deadline() const {
+  if (!yielded_timers_.empty()) return {};
   return pending_timers_.empty() ? TimePoint::max() : pending_timers_.begin()->first.first;
 }
 
 void TimerQueue::run_expired_timers(TimePoint time) {
-  while (get_next_deadline() <= time) pending_timers_.begin()->second->run_callback();
+  while (!pending_timers_.empty() && pending_timers_.begin()->first.first <= time) {
+    pending_timers_.begin()->second->run_callback();
+  }
+}
+
+bool TimerQueue::run_yielded_timers() {
+  if (yielded_timers_.empty()) return false;
+  const Key end_key(TimePoint(), start_count_);
+  while (!yielded_timers_.empty() && yielded_timers_.begin()->first < end_key) {
+    yielded_timers_.begin()->second->run_callback();
+    run_zero_delay_timers();
+  }
+  return true;
 }
 
 }  // namespace pairstore

@@ -16,13 +16,19 @@ class TimerQueue final : public Clock {
   // Runs the timers that were due at time, which must not be in the future, and all zero-delay
   // ones.
   void run_expired_timers(TimePoint time);
+  void run_zero_delay_timers() { run_expired_timers(TimePoint()); }
+  // Runs the timers that were started with kYieldDelay before this call. Returns false if none was.
+  bool run_yielded_timers();
 
  private:
   class QueuedTimer;
   // The deadline, which is the clock's origin for a zero delay, and the order of the start() calls.
   using Key = std::pair<TimePoint, uint64_t>;
 
-  absl::btree_map<Key, QueuedTimer*> pending_timers_;
+  using TimerMap = absl::btree_map<Key, QueuedTimer*>;
+
+  TimerMap pending_timers_;
+  TimerMap yielded_timers_;
   uint64_t start_count_ = 0;
 };
 
