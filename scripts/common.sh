@@ -30,6 +30,10 @@ install_packages() {
   fi
   "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
     apt-get install -qq --no-install-recommends "${missing_packages[@]}"
+  # The package starts a system-wide etcd, but `pairstore dev up` runs its own.
+  if [[ " ${missing_packages[*]} " == *" etcd-server "* && -d /run/systemd/system ]]; then
+    "${as_root[@]}" systemctl disable --now etcd.service
+  fi
 }
 
 # Configures the build directory $1. Further arguments go to CMake.

@@ -106,6 +106,20 @@ std::string PoolView::get_takeover_obstacle() const {
   return obstacle;
 }
 
+std::string PoolView::get_redundancy_problem() const {
+  if (!get_server_index()) return "is offline: " + get_offline_reason();
+  if (record.mirror_state() != proto::MIRROR_STATE_IN_SYNC) return "is not in sync";
+  const std::string obstacle = get_takeover_obstacle();
+  if (!obstacle.empty()) return "cannot be taken over: " + obstacle;
+  for (const Result<proto::PoolStatus>& reply : replies) {
+    if (!reply->is_partner_watchdog_up()) return "is not connected to both watchdogs";
+    if (std::ranges::count(reply->shelves(), proto::PoolStatus::SHELF_STATE_UP) != kShelfCount) {
+      return "is not connected to all shelves";
+    }
+  }
+  return "";
+}
+
 const std::string& PoolView::get_controller_name(size_t controller_index) const {
   return pool.get_pair().controllers[controller_index].name;
 }

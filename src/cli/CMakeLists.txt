@@ -4,6 +4,7 @@ pairstore_add_library(cli
   pairstore_dev
   pairstore_gateway
   pairstore_load
+  pairstore_manager
   pairstore_nvme
   CLI11::CLI11
   nlohmann_json::nlohmann_json)

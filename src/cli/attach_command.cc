@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "api/volume_locator.h"
 #include "gateway/gateway.h"
 #include "uring/uring_runtime.h"
 
@@ -18,7 +19,7 @@ Result<std::vector<VolumeDescription>> find_volumes(const ClusterConfig& cluster
                                                     const std::vector<std::string>& names) {
   const auto runtime = UringRuntime::create();
   if (!runtime) return forward_error(runtime);
-  ClusterClient client(**runtime, cluster);
+  ClusterClient client(**runtime, cluster, {.locate_volume = locate_volume_with_manager});
   std::vector<VolumeDescription> volumes;
   for (const std::string& name : std::set(names.begin(), names.end())) {
     const auto volume = (*runtime)->run_task(client.find_volume(name));

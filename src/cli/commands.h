@@ -7,13 +7,16 @@ namespace pairstore {
 void add_status_command(Command& root);
 void add_volume_commands(Command& root);
 void add_snapshot_commands(Command& root);
+// Adds pair, catalog and rolling-restart.
+void add_pair_commands(Command& root);
+void add_token_commands(Command& root);
 // Adds takeover, giveback and test-alert.
 void add_failover_commands(Command& root);
 void add_disk_commands(Command& root);
 void add_nvme_commands(Command& root);
 void add_check_command(Command& root);
 void add_dev_commands(Command& root);
-// Adds controller, shelf and watchdog.
+// Adds controller, shelf, watchdog and manager.
 void add_daemon_commands(Command& root);
 
 }  // namespace pairstore

@@ -1,5 +1,6 @@
 #include "cli/commands.h"
 #include "daemon/daemons.h"
+#include "manager/manager_daemon.h"
 
 namespace pairstore {
 namespace {
@@ -21,6 +22,7 @@ void add_daemon_commands(Command& root) {
   add_daemon_command(root, "shelf", "Run a disk shelf in the foreground", run_shelf);
   add_daemon_command(root, "watchdog", "Run the node CONTROLLER-watchdog in the foreground",
                      run_watchdog);
+  add_daemon_command(root, "manager", "Run a manager in the foreground", run_manager);
 }
 
 }  // namespace pairstore

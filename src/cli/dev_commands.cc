@@ -48,7 +48,8 @@ void add_up_command(Command& dev, const SharedArguments& arguments) {
   const Option journal_size = up.add_size_option("--journal-size", arguments->journal_size_bytes,
                                                  "Journal file of each controller");
   const Option base_port =
-      up.add_option("--base-port", arguments->base_port, "First TCP port; each pool needs 7")
+      up.add_option("--base-port", arguments->base_port,
+                    "First TCP port; each pool needs 7, and the manager and etcd 3")
           .set_range(1, UINT16_MAX);
   const auto add_assignment = [arguments](const std::string& assignment) {
     Settings unused_settings;
@@ -116,6 +117,13 @@ void add_dev_commands(Command& root) {
   add_up_command(dev, arguments);
   add_dev_command(dev, *arguments, "down", "Stop the cluster and keep its data")
       .set_action([arguments] { return arguments->get_cluster().stop_cluster(); });
+  add_dev_command(dev, *arguments, "add-pair", "Start one more pair and place volumes on it")
+      .set_action([arguments]() -> Status {
+        const Result<std::string> name = arguments->get_cluster().add_pair(arguments->timeout);
+        if (!name) return forward_error(name);
+        fmt::print("{} is active\n", *name);
+        return {};
+      });
   add_node_commands(dev, arguments);
   add_link_command(dev, arguments, "cut-link", "Drop all traffic of a pair link", /*is_cut=*/true);
   add_link_command(dev, arguments, "heal-link", "Restore a pair link", /*is_cut=*/false);

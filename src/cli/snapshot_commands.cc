@@ -1,9 +1,4 @@
-#include <absl/time/time.h>
-
-#include <ctime>
-#include <nlohmann/json.hpp>
-
-#include "cli/client_command.h"
+#include "cli/api_command.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "config/units.h"
@@ -13,70 +8,60 @@ namespace pairstore {
 namespace {
 
 struct SnapshotArguments {
-  SnapshotSet snapshots;
+  std::string name;
+  std::vector<std::string> volume_names;
   bool is_confirmed = false;
   bool is_json = false;
 };
 
-using SnapshotAction = Task<Status> (*)(ClusterClient&, const SnapshotArguments&);
-
 // Accepts VOLUME@NAME as the short form of NAME --volume VOLUME.
-SnapshotSet get_snapshot_set(const SnapshotArguments& arguments) {
-  const SnapshotSet& given = arguments.snapshots;
-  if (!given.volume_names.empty() || !is_snapshot_name(given.name)) return given;
-  const auto [volume_name, name] = split_snapshot_name(given.name);
-  return {.name = name, .volume_names = {volume_name}};
+Json make_snapshot_set(const SnapshotArguments& arguments) {
+  if (!arguments.volume_names.empty() || !is_snapshot_name(arguments.name)) {
+    return {{"name", arguments.name}, {"volumes", arguments.volume_names}};
+  }
+  const auto [volume_name, name] = split_snapshot_name(arguments.name);
+  return {{"name", name}, {"volumes", Json::array({volume_name})}};
 }
 
-Json convert_to_json(const VolumeDescription& snapshot) {
-  const auto [volume_name, name] = split_snapshot_name(snapshot.name);
-  const absl::Time creation_time = absl::FromUnixSeconds(snapshot.snapshot_unix_time);
-  return {{"volume", volume_name},
-          {"name", name},
-          {"created", absl::FormatTime("%FT%TZ", creation_time, absl::UTCTimeZone())},
-          {"size_bytes", snapshot.size_bytes},
-          {"pool", snapshot.pool.get_pool().name}};
-}
-
-Task<Status> list_snapshots(ClusterClient& client, const SnapshotArguments& arguments) {
-  const VolumeListing listing = co_await client.list_volumes();
-  const auto& volume_names = arguments.snapshots.volume_names;
-  Json snapshots = Json::array();
+void print_snapshot_table(const Json& listing) {
   Table table{{"SNAPSHOT", "CREATED", "SIZE", "POOL"}};
-  for (const VolumeDescription& snapshot : listing.snapshots) {
-    const Json entry = convert_to_json(snapshot);
-    const std::string volume_name = entry["volume"];
-    if (!volume_names.empty() && std::ranges::count(volume_names, volume_name) == 0) continue;
-    snapshots.push_back(entry);
-    table.push_back(
-        {snapshot.name, entry["created"], format_rounded_size(snapshot.size_bytes), entry["pool"]});
+  for (const Json& snapshot : listing.at("snapshots")) {
+    table.push_back({make_snapshot_name(snapshot["volume"].get<std::string>(),
+                                        snapshot["name"].get<std::string>()),
+                     snapshot["created"], format_rounded_size(snapshot["size_bytes"]),
+                     snapshot["pool"]});
   }
-  if (arguments.is_json) {
-    print_json({{"snapshots", snapshots}});
-  } else {
-    print_table(table);
+  print_table(table);
+}
+
+Status list_snapshots(const ApiCaller& api, const SnapshotArguments& arguments) {
+  Result<Json> listing = api.send_request("GET", "/v1/snapshots");
+  if (listing && !arguments.volume_names.empty()) {
+    std::erase_if(listing->at("snapshots").get_ref<Json::array_t&>(), [&](const Json& snapshot) {
+      return std::ranges::count(arguments.volume_names, snapshot["volume"].get<std::string>()) == 0;
+    });
   }
-  co_return combine_errors(listing.pool_errors);
+  return print_response(listing, arguments.is_json, print_snapshot_table);
 }
 
-Task<Status> create_snapshots(ClusterClient& client, const SnapshotArguments& arguments) {
-  return client.create_snapshots(get_snapshot_set(arguments), std::time(nullptr));
+Status create_snapshots(const ApiCaller& api, const SnapshotArguments& arguments) {
+  return check_response(api.send_request("POST", "/v1/snapshots", make_snapshot_set(arguments)));
 }
 
-Task<Status> delete_snapshots(ClusterClient& client, const SnapshotArguments& arguments) {
-  return client.delete_snapshots(get_snapshot_set(arguments));
+Status delete_snapshots(const ApiCaller& api, const SnapshotArguments& arguments) {
+  return check_response(
+      api.send_request("POST", "/v1/snapshots/delete", make_snapshot_set(arguments)));
 }
 
-Task<Status> restore_snapshots(ClusterClient& client, const SnapshotArguments& arguments) {
-  const SnapshotSet snapshots = get_snapshot_set(arguments);
+Status restore_snapshots(const ApiCaller& api, const SnapshotArguments& arguments) {
   if (!arguments.is_confirmed) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "restoring snapshot '{}' discards everything written since it was "
-                         "created; detach the volumes and repeat the command with --yes",
-                         snapshots.name);
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "restoring snapshot '{}' discards everything written since it was "
+                      "created; detach the volumes and repeat the command with --yes",
+                      arguments.name);
   }
-  const auto restoration = client.restore_snapshots(snapshots);
-  co_return co_await restoration;
+  return check_response(
+      api.send_request("POST", "/v1/snapshots/restore", make_snapshot_set(arguments)));
 }
 
 }  // namespace
@@ -85,12 +70,11 @@ void add_snapshot_commands(Command& root) {
   Command snapshot = root.add_subcommand("snapshot", "Manage read-only snapshots of volumes");
   const auto arguments = std::make_shared<SnapshotArguments>();
   const auto add_command = [&](const std::string& name, const std::string& description,
-                               SnapshotAction action) {
-    Command command = add_client_command(snapshot, name, description, [=](ClusterClient& client) {
-      return action(client, *arguments);
-    });
+                               auto action) {
+    Command command = add_api_command(
+        snapshot, name, description, [=](const ApiCaller& api) { return action(api, *arguments); });
     const auto add_volume = [arguments](const std::string& volume_name) {
-      arguments->snapshots.volume_names.push_back(volume_name);
+      arguments->volume_names.push_back(volume_name);
       return Status();
     };
     command.add_repeated_option("--volume", "VOLUME", add_volume, "A volume; repeat for several");
@@ -104,8 +88,7 @@ void add_snapshot_commands(Command& root) {
       add_command("delete", "Delete a snapshot; its clones remain", delete_snapshots);
 
   for (Command command : {create, restore, remove}) {
-    command.add_option("NAME", arguments->snapshots.name, "Snapshot name, or VOLUME@NAME")
-        .set_required();
+    command.add_option("NAME", arguments->name, "Snapshot name, or VOLUME@NAME").set_required();
   }
   restore.add_flag("--yes", arguments->is_confirmed, "Confirm that later writes are discarded");
   list.add_json_flag(arguments->is_json);

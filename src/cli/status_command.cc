@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "admin/pool_view.h"
+#include "admin/pair_load.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "config/units.h"
@@ -98,6 +98,9 @@ Json describe_pool(const PoolView& view) {
           {"scrub", describe_progress(redundancy.has_scrub(), redundancy.scrub())},
           {"completed_scrub_count", redundancy.completed_scrub_count()},
           {"lost_row_count", redundancy.lost_row_count()},
+          {"reads_per_second", reply.load().reads_per_second()},
+          {"writes_per_second", reply.load().writes_per_second()},
+          {"busy_fraction", reply.load().busy_fraction()},
           {"session_count", reply.session_count()},
           {"duplicate_request_count", reply.duplicate_request_count()},
           {"relay_count", view.replies[0].value_or(proto::PoolStatus()).relay_count() +
@@ -115,6 +118,10 @@ Json describe_cluster(const ClusterConfig& config, std::span<const PoolView> vie
     for (size_t index = 0; index < kShelfCount; ++index) {
       report["shelves"].push_back(describe_shelf(pair_views, index));
     }
+    const double survivor_load = estimate_survivor_load(pair_views);
+    report["pairs"].push_back({{"name", pair.name},
+                               {"survivor_load", survivor_load},
+                               {"can_carry_takeover", survivor_load <= 1}});
     for (const PoolView& view : pair_views) report["pools"].push_back(describe_pool(view));
   }
   return report;
@@ -180,6 +187,12 @@ void print_report(const Json& report) {
          is_online ? format_usage(pool["journal_used_bytes"], pool["journal_size_bytes"]) : "-",
          is_online ? format_usage(pool["used_bytes"], pool["capacity_bytes"]) : "-"});
     append_pool_notes(pool, notes);
+  }
+  for (const Json& pair : report["pairs"]) {
+    if (pair["can_carry_takeover"].get<bool>()) continue;
+    notes.push_back({pair["name"], fmt::format("Could not carry a takeover: the load is {:.0f}% of "
+                                               "one controller's capacity; move volumes away",
+                                               100 * pair["survivor_load"].get<double>())});
   }
   print_table(nodes);
   fmt::print("\n");

@@ -58,6 +58,17 @@ struct PairConfig {
   }
 };
 
+struct ManagerConfig {
+  std::string name;
+  Address address;        // Of the REST API.
+  std::string directory;  // Holds the audit log.
+};
+
+struct EtcdMemberConfig {
+  std::string name;
+  Address address;  // For clients.
+};
+
 struct ClusterConfig {
   std::string secret;    // Contents of the secret file.
   std::string key_file;  // Path of the file whose contents wrap the pools' encryption keys.
@@ -65,6 +76,9 @@ struct ClusterConfig {
   Principal principal;
   Settings settings;
   std::vector<PairConfig> pairs;
+  std::vector<ManagerConfig> managers;
+  std::vector<EtcdMemberConfig> etcd_members;
+  std::string path;  // Of the cluster file.
 };
 
 // Identifies one pool of a ClusterConfig, which must outlive it.

@@ -57,6 +57,23 @@ Result<std::string> read_secret(std::string_view key, const fs::path& path) {
   return secret;
 }
 
+template <typename NodeConfig>
+void read_node(TableReader& table, const fs::path& base_directory, NodeConfig& node) {
+  table.read_string("name", node.name);
+  if constexpr (requires { node.directory; }) {
+    std::string directory = node.name;
+    table.read_string("directory", directory);
+    node.directory = (base_directory / directory / "").lexically_normal().parent_path();
+  }
+  table.read_value("address", parse_address, node.address);
+  if constexpr (requires { node.link_address; }) {
+    table.read_value("link_address", parse_address, node.link_address);
+    table.read_value("nvme_address", parse_address, node.nvme_address);
+    table.check_keys({"link_address"});
+  }
+  table.check_keys({"name", "address"});
+}
+
 template <typename NodeConfig, size_t kCount>
 void read_nodes(TableReader& pair_table, std::string_view key, const fs::path& base_directory,
                 std::array<NodeConfig, kCount>& nodes) {
@@ -68,19 +85,7 @@ void read_nodes(TableReader& pair_table, std::string_view key, const fs::path& b
     return;
   }
   for (size_t index = 0; index < kCount; ++index) {
-    TableReader& table = tables[index];
-    NodeConfig& node = nodes[index];
-    table.read_string("name", node.name);
-    std::string directory = node.name;
-    table.read_string("directory", directory);
-    node.directory = (base_directory / directory / "").lexically_normal().parent_path();
-    table.read_value("address", parse_address, node.address);
-    if constexpr (std::is_same_v<NodeConfig, ControllerConfig>) {
-      table.read_value("link_address", parse_address, node.link_address);
-      table.read_value("nvme_address", parse_address, node.nvme_address);
-      table.check_keys({"link_address"});
-    }
-    table.check_keys({"name", "address"});
+    read_node(tables[index], base_directory, nodes[index]);
   }
 }
 
@@ -162,6 +167,13 @@ Result<ClusterConfig> read_cluster(const fs::path& path) {
   for (TableReader& pair_table : table.read_tables("pairs")) {
     config.pairs.push_back(read_pair(pair_table, base_directory));
   }
+  for (TableReader& manager_table : table.read_tables("managers")) {
+    read_node(manager_table, base_directory, config.managers.emplace_back());
+  }
+  for (TableReader& member_table : table.read_tables("etcd")) {
+    read_node(member_table, base_directory, config.etcd_members.emplace_back());
+  }
+  config.path = fs::absolute(path);
   table.check_keys({"version", "pairs"});
   if (status) status = validate_cluster_config(config);
   if (!status) return forward_error(status);

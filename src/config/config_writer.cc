@@ -36,7 +36,9 @@ void write_settings(std::ostream& output, const Settings& settings) {
 template <typename NodeConfig>
 void write_node(std::ostream& output, const NodeConfig& node, const std::string& base_directory) {
   write_string(output, "name", node.name);
-  write_path(output, "directory", node.directory, base_directory);
+  if constexpr (requires { node.directory; }) {
+    write_path(output, "directory", node.directory, base_directory);
+  }
   write_string(output, "address", node.address.to_string());
 }
 
@@ -74,6 +76,12 @@ std::string format_cluster_config(const ClusterConfig& config, const std::string
   write_string(output, "secret_file", kDefaultSecretFileName);
   write_path(output, "key_file", config.key_file, base_directory);
   write_settings(output, config.settings);
+  for (const ManagerConfig& manager : config.managers) {
+    write_node(output << "\n[[managers]]\n", manager, base_directory);
+  }
+  for (const EtcdMemberConfig& member : config.etcd_members) {
+    write_node(output << "\n[[etcd]]\n", member, base_directory);
+  }
   for (const PairConfig& pair : config.pairs) write_pair(output, pair, base_directory);
   return output.str();
 }

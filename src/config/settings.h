@@ -74,6 +74,11 @@ struct Settings {
     uint64_t max_count_per_host = 256;
   } connections;
 
+  struct Placement {
+    // The write rate that one controller sustains alone, and so the limit for a whole pair.
+    uint64_t survivor_writes_per_second = 60000;
+  } placement;
+
   struct Session {
     // Silence after which a client's entry is removed from the duplicate table.
     Duration expiry = std::chrono::hours(1);

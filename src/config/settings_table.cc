@@ -102,6 +102,8 @@ std::vector<Setting> bind_settings(Settings& settings) {
       bind_size("store.read_cache_size", settings.store.read_cache_size),
       bind_count("connections.max_count", settings.connections.max_count),
       bind_count("connections.max_count_per_host", settings.connections.max_count_per_host),
+      bind_count("placement.survivor_writes_per_second",
+                 settings.placement.survivor_writes_per_second),
       bind_duration("session.expiry", settings.session.expiry),
       bind_count("session.max_count", settings.session.max_count),
       bind_rate("rebuild.bytes_per_second", settings.rebuild.bytes_per_second),

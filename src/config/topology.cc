@@ -9,9 +9,7 @@ Result<ControllerLocator> find_controller(const ClusterConfig& config, std::stri
   for (const PairConfig& pair : config.pairs) {
     for (size_t index = 0; index < kControllerCount; ++index) {
       if (known_names.emplace_back(pair.controllers[index].name) != name) continue;
-      std::vector<PoolLocator> pools = list_pools(config);
-      std::erase_if(pools, [&pair](const PoolLocator& pool) { return &pool.get_pair() != &pair; });
-      return ControllerLocator{pools, index};
+      return ControllerLocator{*find_pair_pools(config, pair.name), index};
     }
   }
   return make_error(ErrorCode::kNotFound, "the cluster has no controller '{}'; use one of: {}",
@@ -35,6 +33,16 @@ Result<PoolLocator> find_pool(const ClusterConfig& config, std::string_view name
   }
   return make_error(ErrorCode::kNotFound, "the cluster has no pool '{}'; use one of: {}", name,
                     fmt::join(known_names, ", "));
+}
+
+Result<std::vector<PoolLocator>> find_pair_pools(const ClusterConfig& config,
+                                                 std::string_view pair_name) {
+  std::vector<PoolLocator> pools = list_pools(config);
+  std::erase_if(pools, [&](const PoolLocator& pool) { return pool.get_pair().name != pair_name; });
+  if (!pools.empty()) return pools;
+  return make_error(ErrorCode::kNotFound,
+                    "there is no pair '{}' in {}; check the name, or add its [[pairs]] table",
+                    pair_name, config.path);
 }
 
 std::string get_watchdog_name(const ControllerConfig& controller) {

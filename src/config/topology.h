@@ -17,6 +17,8 @@ Result<ControllerLocator> find_controller(const ClusterConfig& config, std::stri
 
 std::vector<PoolLocator> list_pools(const ClusterConfig& config);
 Result<PoolLocator> find_pool(const ClusterConfig& config, std::string_view name);
+Result<std::vector<PoolLocator>> find_pair_pools(const ClusterConfig& config,
+                                                 std::string_view pair_name);
 
 std::string get_watchdog_name(const ControllerConfig& controller);
 

@@ -31,6 +31,13 @@ class Validator {
     check_settings(config.settings);
     require(!config.pairs.empty(), "the cluster has no pair; add a [[pairs]] table");
     for (const PairConfig& pair : config.pairs) check_pair(pair);
+    for (const ManagerConfig& manager : config.managers) check_node(manager, /*pool_count=*/1);
+    for (const EtcdMemberConfig& member : config.etcd_members) {
+      check_name(member.name);
+      register_ports(member.address, /*pool_count=*/1, "address of " + member.name);
+    }
+    require(config.managers.empty() || !config.etcd_members.empty(),
+            "the managers have no catalog; add an [[etcd]] table for each etcd member");
     return status_;
   }
 

@@ -41,7 +41,10 @@ Task<> AdminService::answer_request(Connection& connection, proto::AdminRequest 
   proto::AdminReply reply;
   if (!result) reply.set_error_code(std::to_underlying(result.error().code));
   reply.set_message(result ? *result : result.error().message);
-  *reply.mutable_status() = coordinator_.get_status();
+  proto::PoolStatus& status = *reply.mutable_status() = coordinator_.get_status();
+  *status.mutable_load() = load_.get_load();
+  status.set_core_count(options_.core_count);
+  status.set_incarnation(options_.incarnation);
   connection.send_message(FrameType::kAdminReply, reply);
 }
 
@@ -67,6 +70,13 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
     case proto::AdminRequest::kFailDisk:
     case proto::AdminRequest::kStartScrub:
       status = execute_disk_request(coordinator_, request);
+      break;
+    case proto::AdminRequest::kRestart:
+      if (coordinator_.get_status().is_serving()) {
+        co_return make_error(ErrorCode::kFailedPrecondition, "the controller still serves {}",
+                             options_.pool.get_pool().name);
+      }
+      status = options_.request_restart();
       break;
     case proto::AdminRequest::OPERATION_NOT_SET:
       status = make_error(ErrorCode::kInvalidArgument, "this release does not know the request");

@@ -2,6 +2,8 @@
 
 #include <list>
 
+#include "controller/load_meter.h"
+#include "controller/pool_node.h"
 #include "ha/coordinator.h"
 
 namespace pairstore {
@@ -9,7 +11,8 @@ namespace pairstore {
 // Answers the operator requests of admin.proto.
 class AdminService {
  public:
-  explicit AdminService(Coordinator& coordinator) : coordinator_(coordinator) {}
+  AdminService(Coordinator& coordinator, const LoadMeter& load, PoolNodeOptions options)
+      : coordinator_(coordinator), load_(load), options_(std::move(options)) {}
 
   void add_connection(std::unique_ptr<Connection> connection);
 
@@ -24,6 +27,8 @@ class AdminService {
   Task<Result<std::string>> execute_request(const proto::AdminRequest& request);
 
   Coordinator& coordinator_;
+  const LoadMeter& load_;
+  PoolNodeOptions options_;
   std::list<Session> sessions_;
 };
 

@@ -18,7 +18,8 @@ class Services {
         link_network_(link_network),
         partner_endpoint_(get_link_endpoint(options.pool, 1 - options.controller_index)),
         connection_limiter_(options.pool.get_settings().connections),
-        hosts_(runtime, options.pool),
+        load_(runtime, options.get_busy_time),
+        hosts_(runtime, options.pool, load_),
         nvme_target_(runtime, options.pool, options.controller_index),
         front_end_(hosts_, nvme_target_),
         coordinator_({.runtime = runtime,
@@ -29,7 +30,7 @@ class Services {
                       .master_key = options.master_key,
                       .journal = journal,
                       .hosts = front_end_}),
-        admin_(coordinator_) {}
+        admin_(coordinator_, load_, options) {}
 
   Status listen(Runtime& runtime, Network& network, const Endpoint& endpoint, bool is_link) {
     auto listener = listen_for_connections(
@@ -92,6 +93,7 @@ class Services {
   Network& link_network_;
   Endpoint partner_endpoint_;
   ConnectionLimiter connection_limiter_;
+  LoadMeter load_;
   HostService hosts_;
   nvme::Target nvme_target_;
   CombinedFrontEnd front_end_;

@@ -28,6 +28,11 @@ struct PoolNodeOptions {
   uint64_t incarnation = 0;
   // The contents of the key file. If it is empty, a new pool is not encrypted.
   std::string master_key;
+  // Of the process.
+  uint32_t core_count = 0;
+  std::function<Duration()> get_busy_time = Duration::zero;
+  // Makes the whole process restart shortly after the call.
+  std::function<Status()> request_restart = [] { return Status(); };
 };
 
 // Maps the pool's journal region and starts listening. link_network carries the pair link, and

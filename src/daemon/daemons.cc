@@ -5,11 +5,13 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "config/config_file.h"
 #include "controller/pool_node.h"
 #include "daemon/cuttable_network.h"
 #include "daemon/daemon_process.h"
+#include "daemon/process_handle.h"
 #include "daemon/process_monitor.h"
 #include "daemon/status_page.h"
 #include "shelf/shelf_server.h"
@@ -64,9 +66,21 @@ Status lock_controller_files(DaemonProcess& process, const std::string& director
   return process.hold_lock(lock_file(directory + "/journal"));
 }
 
-}  // namespace
+// Checks first that the process could start again. Each loop flushes its output before it stops.
+Status request_restart(const ClusterConfig& cluster, std::atomic<bool>& is_restart_requested) {
+  const Result<ProcessCommand> command = read_process_command(getpid());
+  if (!command) return forward_error(command);
+  if (access(command->executable.c_str(), X_OK) != 0) {
+    return make_errno_error("execute", command->executable);
+  }
+  if (const auto config = load_cluster_config(cluster.path); !config) return forward_error(config);
+  is_restart_requested = true;
+  kill(getpid(), SIGTERM);
+  return {};
+}
 
-Status run_controller(const ClusterConfig& cluster, const DaemonOptions& options) {
+Status serve_pools(const ClusterConfig& cluster, const DaemonOptions& options,
+                   std::atomic<bool>& is_restart_requested) {
   const auto node = locate_node(cluster, &PairConfig::controllers, options.node_name);
   if (!node) return forward_error(node);
   const Result<std::string> master_key = load_master_key(cluster);
@@ -79,10 +93,17 @@ Status run_controller(const ClusterConfig& cluster, const DaemonOptions& options
     for (ControllerLoop& loop : loops) std::ignore = loop.shut_down();
   };
   uint64_t incarnation = 0;
-  Status started = process.start_services(loops.size(), [&](Runtime& runtime, size_t index) {
+  Status started = process.start_services(loops.size(), [&](UringRuntime& runtime, size_t index) {
     while (incarnation == 0) incarnation = runtime.generate_random();
     return loops[index].start(
-        runtime, {{&cluster, node->pair_index, index}, node->node_index, incarnation, *master_key});
+        runtime,
+        {.pool = {&cluster, node->pair_index, index},
+         .controller_index = node->node_index,
+         .incarnation = incarnation,
+         .master_key = *master_key,
+         .core_count = std::thread::hardware_concurrency(),
+         .get_busy_time = [&runtime] { return runtime.get_busy_time(); },
+         .request_restart = [&] { return request_restart(cluster, is_restart_requested); }});
   });
   if (!started) return started;
 
@@ -102,6 +123,16 @@ Status run_controller(const ClusterConfig& cluster, const DaemonOptions& options
                                     .apply_markers = apply_markers,
                                     .on_stop = [&page] { (*page)->report_exit(); },
                                     .shut_down = shut_down});
+}
+
+}  // namespace
+
+Status run_controller(const ClusterConfig& cluster, const DaemonOptions& options) {
+  std::atomic<bool> is_restart_requested = false;
+  Status status = serve_pools(cluster, options, is_restart_requested);
+  if (!status || !is_restart_requested) return status;
+  Result<ProcessCommand> command = read_process_command(getpid());
+  return command ? replace_process(std::move(*command)) : forward_error(command);
 }
 
 Status run_shelf(const ClusterConfig& cluster, const DaemonOptions& options) {

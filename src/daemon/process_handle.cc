@@ -52,6 +52,12 @@ Result<ProcessCommand> read_process_command(pid_t process_id) {
   return command;
 }
 
+Status replace_process(ProcessCommand command) {
+  execve(command.executable.c_str(), make_pointer_array(command.arguments).data(),
+         make_pointer_array(command.environment).data());
+  return make_errno_error("execute", command.executable);
+}
+
 Result<ProcessHandle> ProcessHandle::open(pid_t process_id) {
   FileDescriptor pidfd(pidfd_open(process_id, 0));
   if (!pidfd.is_open()) return make_errno_error("open process", std::to_string(process_id));
@@ -85,9 +91,9 @@ Result<ProcessHandle> ProcessHandle::spawn_detached(ProcessCommand command) {
                            POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
 
   pid_t process_id = 0;
-  errno = posix_spawn(&process_id, command.executable.c_str(), &actions, &attributes,
-                      make_pointer_array(command.arguments).data(),
-                      make_pointer_array(command.environment).data());
+  errno = posix_spawnp(&process_id, command.executable.c_str(), &actions, &attributes,
+                       make_pointer_array(command.arguments).data(),
+                       make_pointer_array(command.environment).data());
   if (errno != 0) return make_errno_error("start", command.executable);
   return open(process_id);
 }

@@ -25,6 +25,9 @@ struct ProcessCommand {
 // cannot be reopened, as for a socket.
 Result<ProcessCommand> read_process_command(pid_t process_id);
 
+// Replaces this process with command, but keeps its directory and log. Returns only on failure.
+Status replace_process(ProcessCommand command);
+
 // Refers to one process even after its ID is reused.
 class ProcessHandle {
  public:

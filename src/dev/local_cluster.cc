@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "admin/pool_view.h"
+#include "api/api_client.h"
 #include "config/config_file.h"
 #include "config/topology.h"
 #include "config/units.h"
@@ -53,23 +54,14 @@ std::vector<LocalNode> list_nodes(const ClusterConfig& config) {
       nodes.push_back({shelf.name, kShelfRole, shelf.directory});
     }
   }
-  return nodes;
-}
-
-// Returns an empty string if the pool is ready.
-std::string explain_not_ready(const PoolView& view, bool needs_redundancy) {
-  if (!view.get_server_index()) return "is offline: " + view.get_offline_reason();
-  if (!needs_redundancy) return "";
-  if (view.record.mirror_state() != proto::MIRROR_STATE_IN_SYNC) return "is not in sync";
-  const std::string obstacle = view.get_takeover_obstacle();
-  if (!obstacle.empty()) return "cannot be taken over: " + obstacle;
-  for (const Result<proto::PoolStatus>& reply : view.replies) {
-    if (!reply->is_partner_watchdog_up()) return "is not connected to both watchdogs";
-    if (std::ranges::count(reply->shelves(), proto::PoolStatus::SHELF_STATE_UP) != kShelfCount) {
-      return "is not connected to all shelves";
-    }
+  for (const ManagerConfig& manager : config.managers) {
+    nodes.push_back({manager.name, kManagerRole, manager.directory});
   }
-  return "";
+  for (const EtcdMemberConfig& member : config.etcd_members) {
+    nodes.push_back({member.name, kEtcdRole, fs::path(config.path).replace_filename(member.name),
+                     make_etcd_options(config, member)});
+  }
+  return nodes;
 }
 
 Status wait_for_pools(UringRuntime& runtime, const ClusterConfig& config, bool needs_redundancy,
@@ -79,7 +71,8 @@ Status wait_for_pools(UringRuntime& runtime, const ClusterConfig& config, bool n
     problems.clear();
     for (const PoolView& view :
          runtime.run_task(fetch_pool_views(runtime, config, kDefaultStatusTimeout))) {
-      const std::string problem = explain_not_ready(view, needs_redundancy);
+      if (!needs_redundancy && view.get_server_index()) continue;
+      const std::string problem = view.get_redundancy_problem();
       if (!problem.empty())
         problems += fmt::format("\n  {} {}", view.pool.get_pool().name, problem);
     }
@@ -107,7 +100,31 @@ Status LocalCluster::start_cluster(const LocalClusterOptions& options, Duration 
   Status started = is_new ? create_cluster(options, **runtime) : restart_cluster(options);
   if (!started) return started;
   const Result<ClusterConfig> config = load_cluster_config(cluster_file_);
-  return config ? wait_for_pools(**runtime, *config, is_new, timeout) : forward_error(config);
+  if (!config) return forward_error(config);
+  Status ready = wait_for_pools(**runtime, *config, is_new, timeout);
+  if (!ready || config->managers.empty()) return ready;
+  const auto pairs = send_api_request(*config, {.method = "POST", .path = "/v1/catalog/rebuild"});
+  return pairs ? Status() : forward_error(pairs);
+}
+
+Result<std::string> LocalCluster::add_pair(Duration timeout) const {
+  const auto runtime = UringRuntime::create();
+  if (!runtime) return forward_error(runtime);
+  const Result<FileDescriptor> lock = lock_directory(directory_, timeout);
+  Result<ClusterConfig> config = lock ? load_cluster_config(cluster_file_) : forward_error(lock);
+  if (config) config = add_local_pair(directory_, *config);
+  if (!config) return forward_error(config);
+  ClusterConfig addition = *config;
+  addition.pairs = {config->pairs.back()};
+  Status status = write_private_file(cluster_file_, format_cluster_config(*config, directory_));
+  if (status) status = processes_.start_nodes(list_nodes(addition));
+  if (status) status = wait_for_pools(**runtime, addition, /*needs_redundancy=*/true, timeout);
+  if (!status) return forward_error(status);
+  const std::string& name = config->pairs.back().name;
+  const auto added =
+      send_api_request(*config, {.method = "PUT", .path = make_resource_path("pairs", name)});
+  if (!added) return forward_error(added);
+  return name;
 }
 
 Status LocalCluster::stop_cluster() const {

@@ -16,6 +16,8 @@ class LocalCluster {
   // pools are online, and in sync if the cluster is new. A changed option restarts running nodes.
   [[nodiscard]] Status start_cluster(const LocalClusterOptions& options, Duration timeout) const;
   [[nodiscard]] Status stop_cluster() const;
+  // Starts one more pair, adds it to the service and returns its name.
+  [[nodiscard]] Result<std::string> add_pair(Duration timeout) const;
 
   [[nodiscard]] Status start_nodes(const std::vector<std::string>& node_names) const;
   [[nodiscard]] Status signal_nodes(const std::vector<std::string>& node_names,

@@ -1,10 +1,13 @@
 #include "dev/local_config.h"
 
+#include <fmt/format.h>
+
 #include "config/config_file.h"
 #include "config/settings_table.h"
 #include "config/topology.h"
 #include "config/units.h"
 #include "config/validation.h"
+#include "dev/node_processes.h"
 
 namespace pairstore {
 namespace {
@@ -34,17 +37,22 @@ PairConfig create_pair(const std::filesystem::path& directory, size_t pair_index
 
 Status assign_ports(ClusterConfig& config, uint64_t base_port) {
   uint64_t next_port = base_port;
+  const auto allocate_ports = [&next_port](size_t port_count) {
+    const uint64_t port = std::exchange(next_port, next_port + port_count);
+    return Address{"127.0.0.1", static_cast<uint16_t>(port)};
+  };
   for (PairConfig& pair : config.pairs) {
-    const auto allocate_address = [&] {
-      const uint64_t port = std::exchange(next_port, next_port + pair.pools.size());
-      return Address{"127.0.0.1", static_cast<uint16_t>(port)};
-    };
+    const auto allocate_address = [&] { return allocate_ports(pair.pools.size()); };
     for (ControllerConfig& controller : pair.controllers) {
       controller.address = allocate_address();
       controller.link_address = allocate_address();
     }
     for (ShelfConfig& shelf : pair.shelves) shelf.address = allocate_address();
     for (ControllerConfig& node : pair.controllers) node.nvme_address = allocate_address();
+    if (&pair != &config.pairs.front()) continue;
+    // These follow the first pair, so that adding a pair changes no other node's port.
+    for (ManagerConfig& manager : config.managers) manager.address = allocate_ports(1);
+    for (EtcdMemberConfig& member : config.etcd_members) member.address = allocate_ports(2);
   }
   if (next_port - 1 <= UINT16_MAX) return {};
   return make_error(
@@ -79,8 +87,49 @@ Result<ClusterConfig> create_local_config(const std::filesystem::path& directory
   for (size_t index = 0; index < options.pair_count.value_or(1); ++index) {
     config.pairs.push_back(create_pair(directory, index, options));
   }
+  config.path = directory / kClusterFileName;
+  config.managers = {{.name = "manager", .directory = directory / "manager"}};
+  config.etcd_members = {{.name = "etcd"}};
   options.base_port = options.base_port.value_or(kDefaultBasePort);
   return update_local_config(std::move(config), options);
+}
+
+Result<ClusterConfig> add_local_pair(const std::filesystem::path& directory, ClusterConfig config) {
+  const PairConfig& model = config.pairs.front();
+  const LocalClusterOptions options{.pools_per_controller = model.pools.size() / kControllerCount,
+                                    .pool_size_bytes = model.pools.front().capacity_bytes,
+                                    .journal_size_bytes = model.journal_size_bytes,
+                                    .base_port = model.controllers.front().address.port};
+  ClusterConfig extended = config;
+  extended.pairs.push_back(create_pair(directory, config.pairs.size(), options));
+  Status status = assign_ports(extended, *options.base_port);
+  config.pairs.push_back(extended.pairs.back());
+  if (status) status = validate_cluster_config(config);
+  if (!status) return forward_error(status);
+  return config;
+}
+
+std::vector<std::string> make_etcd_options(const ClusterConfig& config,
+                                           const EtcdMemberConfig& member) {
+  const auto make_peer_url = [](Address address) {
+    ++address.port;
+    return "http://" + address.to_string();
+  };
+  std::vector<std::string> peers;
+  peers.reserve(config.etcd_members.size());
+  for (const EtcdMemberConfig& peer : config.etcd_members) {
+    peers.push_back(peer.name + "=" + make_peer_url(peer.address));
+  }
+  const std::string client_url = "http://" + member.address.to_string();
+  // With the default election timeout, a restarted member would wait a second to elect itself.
+  return {"--listen-client-urls=" + client_url,
+          "--advertise-client-urls=" + client_url,
+          "--listen-peer-urls=" + make_peer_url(member.address),
+          "--initial-advertise-peer-urls=" + make_peer_url(member.address),
+          fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+          "--heartbeat-interval=20",
+          "--election-timeout=100",
+          "--auto-compaction-retention=1h"};
 }
 
 Result<ClusterConfig> update_local_config(ClusterConfig config,

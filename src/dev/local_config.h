@@ -26,6 +26,13 @@ struct LocalClusterOptions {
 Result<ClusterConfig> create_local_config(const std::filesystem::path& directory,
                                           LocalClusterOptions options);
 
+// Appends a pair with the sizes of the first.
+Result<ClusterConfig> add_local_pair(const std::filesystem::path& directory, ClusterConfig config);
+
+// A local etcd member listens for its peers on the port after its client port.
+std::vector<std::string> make_etcd_options(const ClusterConfig& config,
+                                           const EtcdMemberConfig& member);
+
 // Applies base_port and assignments. Refuses any other option that differs from config.
 Result<ClusterConfig> update_local_config(ClusterConfig config, const LocalClusterOptions& options);
 

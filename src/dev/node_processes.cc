@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "config/units.h"
@@ -19,6 +20,8 @@ namespace fs = std::filesystem;
 // Covers allocating or syncing a journal on a busy disk.
 constexpr Duration kTransitionTimeout = std::chrono::seconds(60);
 constexpr std::string_view kPidFileOption = "--pid-file";
+constexpr std::string_view kEtcdDirectoryOption = "--data-dir";
+constexpr std::string_view kEtcdReadyMessage = "ready to serve client requests";
 
 bool has_running_thread(const ProcessHandle& process) {
   std::error_code error;  // A process that has exited has no threads.
@@ -57,9 +60,14 @@ Status terminate_processes(const std::vector<ProcessHandle>& processes) {
   return signal_processes(processes, SIGKILL);
 }
 
-std::string read_last_line(const fs::path& path, off_t offset) {
+std::string read_log(const fs::path& path, off_t offset) {
   std::ifstream file(path);
   file.seekg(offset);
+  return {std::istreambuf_iterator<char>(file), {}};
+}
+
+std::string read_last_line(const fs::path& path, off_t offset) {
+  std::istringstream file(read_log(path, offset));
   std::string last_line = "it exited without a message";
   for (std::string line; std::getline(file, line);) last_line = line;
   return std::string(absl::StripPrefix(last_line, "pairstore: "));
@@ -91,13 +99,14 @@ std::optional<ProcessHandle> NodeProcesses::find_process(const std::string& node
   if (!command || std::ranges::count(command->arguments, required_argument) == 0) {
     return std::nullopt;
   }
-  const auto is_pid_file_option = [&](const std::string& option, const std::string& value) {
+  const auto identifies_node = [&](const std::string& option, const std::string& value) {
     std::error_code error;
-    return option == kPidFileOption && fs::equivalent(fs::path(command->working_directory) / value,
-                                                      get_pid_file(node_name), error);
+    const fs::path path = command->working_directory / value;
+    return (option == kPidFileOption && fs::equivalent(path, get_pid_file(node_name), error)) ||
+           (option == kEtcdDirectoryOption &&
+            fs::equivalent(path, cluster_directory_ / node_name, error));
   };
-  if (std::ranges::adjacent_find(command->arguments, is_pid_file_option) ==
-      command->arguments.end()) {
+  if (std::ranges::adjacent_find(command->arguments, identifies_node) == command->arguments.end()) {
     return std::nullopt;
   }
   return std::move(*process);
@@ -106,7 +115,8 @@ std::optional<ProcessHandle> NodeProcesses::find_process(const std::string& node
 Status NodeProcesses::start_nodes(const std::vector<LocalNode>& nodes) const {
   std::vector<StartedNode> started_nodes;
   Status status;
-  for (const std::string_view role : {kShelfRole, kControllerRole, kWatchdogRole}) {
+  for (const std::string_view role :
+       {kShelfRole, kControllerRole, kWatchdogRole, kEtcdRole, kManagerRole}) {
     if (status) status = start_role(nodes, role, started_nodes);
   }
   if (status) return {};
@@ -132,8 +142,9 @@ Status NodeProcesses::signal_nodes(const std::vector<LocalNode>& nodes, int sign
 }
 
 Status NodeProcesses::stop_all_nodes() const {
-  // Watchdogs stop first, so that they neither report nor reset the stopping controllers.
-  for (const std::string_view role : {kWatchdogRole, kControllerRole, kShelfRole}) {
+  // Watchdogs stop before the controllers, so that they neither report nor reset them.
+  for (const std::string_view role :
+       {kManagerRole, kEtcdRole, kWatchdogRole, kControllerRole, kShelfRole}) {
     std::vector<ProcessHandle> processes;
     std::error_code error;  // The directory is missing if no node was ever started.
     for (const auto& entry : fs::directory_iterator(cluster_directory_ / "run", error)) {
@@ -161,12 +172,18 @@ Result<NodeProcesses::StartedNode> NodeProcesses::spawn_node(const LocalNode& no
       .working_directory = cluster_directory_,
       .log_file = FileDescriptor(
           open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR))};
+  if (node.role == kEtcdRole) {
+    command.executable = kEtcdRole;
+    command.arguments = {command.executable, "--name", node.name, std::string(kEtcdDirectoryOption),
+                         node.name};
+    std::ranges::copy(node.etcd_options, std::back_inserter(command.arguments));
+  }
   if (!command.log_file.is_open()) return make_errno_error("open", log_file.string());
   for (char** entry = environ; *entry != nullptr; ++entry) command.environment.emplace_back(*entry);
   const off_t log_offset = lseek(command.log_file.get(), 0, SEEK_END);
   Result<ProcessHandle> process = ProcessHandle::spawn_detached(std::move(command));
   if (!process) return forward_error(process);
-  return StartedNode{node.name, std::move(*process), log_offset};
+  return StartedNode{node.name, std::move(*process), log_offset, node.role};
 }
 
 Status NodeProcesses::start_role(const std::vector<LocalNode>& nodes, std::string_view role,
@@ -185,10 +202,13 @@ Status NodeProcesses::start_role(const std::vector<LocalNode>& nodes, std::strin
 }
 
 Status NodeProcesses::wait_for_startup(const StartedNode& node) const {
+  const fs::path log_file = get_log_file(node.name);
   const auto has_outcome = [&] {
+    if (node.role == kEtcdRole && read_log(log_file, node.log_offset).contains(kEtcdReadyMessage)) {
+      std::ofstream(get_pid_file(node.name)) << node.process.get_process_id() << '\n';
+    }
     return find_process(node.name) || node.process.wait_for_exit({});
   };
-  const fs::path log_file = get_log_file(node.name);
   if (!poll_until(has_outcome, kTransitionTimeout)) {
     return make_error(ErrorCode::kTimeout, "{} did not start within {}; see {}", node.name,
                       format_duration(kTransitionTimeout), log_file.string());

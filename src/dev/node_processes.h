@@ -11,10 +11,12 @@
 
 namespace pairstore {
 
-// Each is also the name of the subcommand that runs such a node.
+// Each is also the name of the subcommand or program that runs such a node.
 inline constexpr std::string_view kControllerRole = "controller";
 inline constexpr std::string_view kShelfRole = "shelf";
 inline constexpr std::string_view kWatchdogRole = "watchdog";
+inline constexpr std::string_view kManagerRole = "manager";
+inline constexpr std::string_view kEtcdRole = "etcd";
 
 inline constexpr std::string_view kClusterFileName = "cluster.toml";
 
@@ -22,6 +24,7 @@ struct LocalNode {
   std::string name;
   std::string_view role;
   std::filesystem::path directory;
+  std::vector<std::string> etcd_options;
 };
 
 class NodeProcesses {
@@ -47,6 +50,7 @@ class NodeProcesses {
     std::string name;
     ProcessHandle process;
     off_t log_offset;
+    std::string_view role;
   };
 
   [[nodiscard]] std::optional<ProcessHandle> find_process(const std::string& node_name,

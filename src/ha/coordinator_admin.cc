@@ -49,6 +49,8 @@ proto::PoolStatus Coordinator::get_status() const {
   status.set_duplicate_request_count(ownership_->get_server().get_duplicate_count());
   const StoreUsage usage = ownership_->get_store().get_usage();
   status.set_used_bytes(usage.used_bytes);
+  status.set_provisioned_sector_count(
+      node_.replica.state.get_catalog().count_provisioned_sectors());
   status.set_degraded_bytes(usage.degraded_bytes);
   if (const auto disks = get_disk_manager()) {
     *status.mutable_redundancy() = (*disks)->get_redundancy_status();

@@ -1,5 +1,6 @@
 #include "pairstore/client.h"
 
+#include "api/volume_locator.h"
 #include "config/config_file.h"
 #include "library/client_thread.h"
 #include "protocol/volume_rules.h"
@@ -101,7 +102,8 @@ Result<std::unique_ptr<Cluster>> open_cluster(const std::string& config_path,
       .control_timeout = options.open_timeout,
       .pool_options = {.instance_name = options.instance_name,
                        .request_timeout = options.request_timeout,
-                       .is_logging_enabled = false}};
+                       .is_logging_enabled = false},
+      .locate_volume = locate_volume_with_manager};
   return std::make_unique<OpenCluster>(
       std::make_shared<ClientThread>(std::move(*runtime), std::move(*cluster), client_options));
 }

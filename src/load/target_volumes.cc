@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "api/volume_locator.h"
 #include "config/topology.h"
 #include "config/units.h"
 #include "load/sector_pattern.h"
@@ -17,7 +18,8 @@ constexpr uint64_t kScanChunkSize = 4 * kMiB;
 
 ClusterClientOptions make_client_options(const Workload& workload) {
   return {.control_timeout = workload.timeout,
-          .pool_options = {.request_timeout = workload.timeout}};
+          .pool_options = {.request_timeout = workload.timeout},
+          .locate_volume = locate_volume_with_manager};
 }
 
 uint64_t choose_range_size(const Workload& workload, uint64_t available_bytes) {

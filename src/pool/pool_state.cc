@@ -128,7 +128,15 @@ Status PoolState::apply_host_command(const proto::Command& command, ClientId cli
   if (is_volume_operation(command) && generations_.back().index.has_data()) {
     return make_error(ErrorCode::kCorruption, "a volume operation lacks its boundary record");
   }
+  if (command.has_expected_catalog_generation() &&
+      command.expected_catalog_generation() != catalog_.get_generation()) {
+    return make_error(ErrorCode::kStaleRequest, "the catalog generation is {}, not {}",
+                      catalog_.get_generation(), command.expected_catalog_generation());
+  }
   switch (command.operation_case()) {
+    case proto::Command::kAdvanceCatalogGeneration:
+      catalog_.advance_generation();
+      return {};
     case proto::Command::kFenceEarlierSessions:
       for (const ClientId fenced_id : sessions_.fence_earlier_sessions(client_id)) {
         access_.end_session(fenced_id, /*keeps_claims=*/true);

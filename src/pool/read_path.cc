@@ -49,6 +49,7 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
   const AccessControl& access = state_.get_access();
   const bool is_administrator = context.credential_id == kAdministratorCredentialId;
   proto::QueryResult result;
+  result.set_catalog_generation(state_.get_catalog().get_generation());
   if (is_administrator && query->selects_hosts()) {
     for (const auto& [name, host] : access.get_hosts().get_records()) *result.add_hosts() = host;
   } else {

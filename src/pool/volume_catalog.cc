@@ -19,11 +19,13 @@ void VolumeCatalog::load(const proto::PoolMetadata& metadata) {
   volumes_.clear();
   volumes_by_id_.clear();
   last_volume_id_ = metadata.last_volume_id();
+  generation_ = metadata.catalog_generation();
   for (const Volume& volume : metadata.volumes()) insert_volume(volume);
 }
 
 void VolumeCatalog::save(proto::PoolMetadata& metadata) const {
   metadata.set_last_volume_id(last_volume_id_);
+  metadata.set_catalog_generation(generation_);
   for (const auto& [name, volume] : volumes_) *metadata.add_volumes() = volume;
 }
 
@@ -39,6 +41,14 @@ std::vector<std::reference_wrapper<const Volume>> VolumeCatalog::select_volumes(
     selection.emplace_back(entry->second);
   }
   return selection;
+}
+
+uint64_t VolumeCatalog::count_provisioned_sectors() const {
+  uint64_t sector_count = 0;
+  for (const auto& [name, volume] : volumes_) {
+    if (!is_snapshot_name(name)) sector_count += volume.size_bytes() / kSectorSize;
+  }
+  return sector_count;
 }
 
 const proto::VolumeLimits& VolumeCatalog::get_limits(VolumeId volume_id) const {

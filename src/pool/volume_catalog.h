@@ -28,6 +28,10 @@ class VolumeCatalog {
   // See Query.volume_name.
   [[nodiscard]] std::vector<std::reference_wrapper<const Volume>> select_volumes(
       const std::string& selector) const;
+  [[nodiscard]] uint64_t count_provisioned_sectors() const;
+  // See Command.expected_catalog_generation.
+  [[nodiscard]] uint64_t get_generation() const { return generation_; }
+  void advance_generation() { ++generation_; }
   // An unknown volume has the default limits.
   [[nodiscard]] const proto::VolumeLimits& get_limits(VolumeId volume_id) const;
   // These two return null for an unknown volume.
@@ -59,6 +63,7 @@ class VolumeCatalog {
   std::map<std::string, Volume> volumes_;
   absl::flat_hash_map<VolumeId, const Volume*> volumes_by_id_;
   VolumeId last_volume_id_ = 0;
+  uint64_t generation_ = 0;
 };
 
 }  // namespace pairstore

@@ -36,6 +36,7 @@ void EventLoop::run_background_work(TimePoint wake_time, Duration event_duration
   while (timers_.run_yielded_timers() && get_time() < end_time) {
   }
   flush_sources();
+  busy_time_ += get_time() - wake_time;
 }
 
 void EventLoop::wait_for_events(Duration max_wait) {

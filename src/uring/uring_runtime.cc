@@ -62,6 +62,7 @@ class LinuxRuntime final : public UringRuntime {
     progress_counter_ = counter;
   }
 
+  [[nodiscard]] Duration get_busy_time() const override { return loop_.get_busy_time(); }
   [[nodiscard]] TimePoint get_time() const override { return loop_.get_time(); }
 
   std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override {

@@ -14,6 +14,7 @@ int main(int argc, char** argv) {
       pairstore::add_snapshot_commands, pairstore::add_attach_command,
       pairstore::add_failover_commands, pairstore::add_disk_commands,
       pairstore::add_check_command,     pairstore::add_bench_command,
+      pairstore::add_pair_commands,     pairstore::add_token_commands,
       pairstore::add_dev_commands,      pairstore::add_daemon_commands,
       pairstore::add_nvme_commands,
   };

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "io/condition.h"
 #include "unit/client/scripted_controller.h"
 #include "unit/client/simulated_loop_test.h"
 
@@ -10,7 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::HasSubstr;
-using testing::SizeIs;
 using enum ErrorCode;
 
 // The home owner of a pool, with only a volume catalog.
@@ -22,14 +22,9 @@ struct CatalogController {
   }
 
   void answer_request(const ScriptedController::Request& request) {
-    if (request.header.opcode == HostOpcode::kOpenSession) {
-      request.grant_session(++session_count);
-    } else if (request.header.opcode == HostOpcode::kQuery) {
-      request.send_reply(kOk, query_volumes(request.parse_payload<proto::Query>().volume_name()));
-    } else {
-      apply_command(request.parse_payload<proto::Command>());
-      request.send_reply();
-    }
+    ASSERT_EQ(request.header.opcode, HostOpcode::kQuery);
+    ++query_count;
+    request.send_reply(kOk, query_volumes(request.parse_payload<proto::Query>().volume_name()));
   }
 
   [[nodiscard]] std::string query_volumes(const std::string& selected_name) const {
@@ -43,14 +38,6 @@ struct CatalogController {
     return result.SerializeAsString();
   }
 
-  void apply_command(const proto::Command& command) {
-    if (command.has_close_session()) --session_count;
-    if (command.has_delete_volume()) volume_sizes.erase(command.delete_volume().name());
-    if (command.has_create_volume()) {
-      volume_sizes[command.create_volume().name()] = command.create_volume().size_bytes();
-    }
-  }
-
   void take_offline(const std::string& reason) {
     proto::OwnerAnnouncement announcement;
     announcement.set_offline_reason(reason);
@@ -59,58 +46,43 @@ struct CatalogController {
 
   ScriptedController controller;
   std::map<std::string, uint64_t> volume_sizes;
-  uint64_t session_count = 0;
+  uint64_t query_count = 0;
 };
+
+Task<Result<PoolLocator>> locate_in_pool_b(Clock&, const ClusterConfig& cluster, std::string) {
+  co_return PoolLocator{&cluster, 0, 1};
+}
+
+Task<Result<PoolLocator>> time_out_lookup(Clock& clock, const ClusterConfig&, std::string) {
+  co_await sleep_for(clock, 1s);
+  co_return make_error(kUnavailable, "no manager answered");
+}
 
 class ClusterClientTest : public SimulatedLoopTest {
  protected:
-  ErrorCode create_volume(const std::string& name, uint64_t size_bytes = kMiB,
-                          const std::string& controller_name = "") {
-    const auto volume = run_task(client_.create_volume(name, size_bytes, {controller_name}));
-    return volume ? kOk : volume.error().code;
-  }
-
   ClusterConfig cluster_ = make_pair_config();
   CatalogController pool_a_{runtime_, cluster_, 0};
   CatalogController pool_b_{runtime_, cluster_, 1};
   ClusterClient client_{runtime_, cluster_};
 };
 
-TEST_F(ClusterClientTest, CreatesOnTheNamedControllerOrTheLeastProvisionedPool) {
-  pool_a_.volume_sizes["large"] = kGiB;
-  pool_b_.volume_sizes["ignored@snapshot"] = kTiB;
-  EXPECT_EQ(create_volume("automatic"), kOk);
-  EXPECT_EQ(create_volume("explicit", kMiB, "a"), kOk);
-  EXPECT_TRUE(pool_b_.volume_sizes.contains("automatic"));
-  EXPECT_TRUE(pool_a_.volume_sizes.contains("explicit"));
-  deliver_messages();
-  EXPECT_EQ(pool_a_.session_count, 0);
-  EXPECT_TRUE(pool_a_.controller.hosts.empty());
+TEST_F(ClusterClientTest, QueriesOtherPoolsOnlyIfTheLocatedPoolLacksTheVolume) {
+  ClusterClient client(runtime_, cluster_, {.locate_volume = locate_in_pool_b});
+  pool_b_.volume_sizes["located"] = kMiB;
+  pool_a_.volume_sizes["elsewhere"] = kGiB;
+  EXPECT_EQ(run_task(client.find_volume("located")).value().size_bytes, kMiB);
+  EXPECT_EQ(pool_a_.query_count, 0);
+  EXPECT_EQ(run_task(client.find_volume("elsewhere")).value().size_bytes, kGiB);
+  EXPECT_EQ(run_task(client.find_volume("missing")).error().code, kNotFound);
+  EXPECT_EQ(run_task(client.find_volume("")).error().code, kInvalidArgument);
 }
 
-TEST_F(ClusterClientTest, RefusesInvalidArguments) {
-  for (const char* name : {"", "-a", ".a", "a b", "a/b", "a@b"}) {
-    EXPECT_EQ(create_volume(name), kInvalidArgument) << name;
-  }
-  EXPECT_EQ(create_volume(std::string(64, 'a')), kInvalidArgument);
-  for (const uint64_t size_bytes : {uint64_t{0}, kSectorSize + 1, kMaxVolumeSize + kSectorSize}) {
-    EXPECT_EQ(create_volume("volume", size_bytes), kInvalidArgument) << size_bytes;
-  }
-  EXPECT_EQ(create_volume("volume", kMiB, "unknown"), kNotFound);
-  EXPECT_EQ(run_task(client_.delete_volume("")).error().code, kInvalidArgument);
-  EXPECT_EQ(run_task(client_.delete_volume("volume")).error().code, kNotFound);
-  EXPECT_EQ(create_volume("0._-" + std::string(59, 'Z'), kSectorSize), kOk);
-}
-
-TEST_F(ClusterClientTest, NamesAreUniqueAcrossPoolsEvenIfCreatedConcurrently) {
-  pool_b_.volume_sizes["existing"] = kMiB;
-  EXPECT_EQ(create_volume("existing", kMiB, "a"), kAlreadyExists);
-
-  auto concurrent_creation = client_.create_volume("new", kMiB, {"a"});
-  size_t success_count = create_volume("new", kMiB, "b") == kOk ? 1 : 0;
-  if (run_task(std::move(concurrent_creation))) ++success_count;
-  EXPECT_LE(success_count, 1);
-  EXPECT_EQ(pool_a_.volume_sizes.count("new") + pool_b_.volume_sizes.count("new"), success_count);
+TEST_F(ClusterClientTest, WaitsOnceForAnUnresponsiveManager) {
+  ClusterClient client(runtime_, cluster_, {.locate_volume = time_out_lookup});
+  pool_a_.volume_sizes["volume"] = kMiB;
+  const TimePoint start_time = runtime_.get_time();
+  for (int count = 0; count < 3; ++count) EXPECT_TRUE(run_task(client.find_volume("volume")));
+  EXPECT_LT(runtime_.get_time() - start_time, 2s);
 }
 
 TEST_F(ClusterClientTest, OfflinePoolDelaysOnlyOperationsThatNeedIt) {
@@ -122,10 +94,6 @@ TEST_F(ClusterClientTest, OfflinePoolDelaysOnlyOperationsThatNeedIt) {
 
   EXPECT_THAT(run_task(client_.find_volume("other")).error().message,
               testing::AllOf(HasSubstr("pool-a"), HasSubstr("the mirror is stale")));
-  EXPECT_EQ(create_volume("other", kMiB, "b"), kTimeout);
-  const VolumeListing listing = run_task(client_.list_volumes());
-  EXPECT_THAT(listing.volumes, SizeIs(1));
-  EXPECT_THAT(listing.pool_errors, SizeIs(1));
 }
 
 }  // namespace

@@ -1,0 +1,73 @@
+#include "api/messages.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+
+namespace pairstore {
+namespace {
+
+struct ErrorKind {
+  ErrorCode code;
+  std::string_view name;
+  int status;
+};
+
+// The last entry stands for every other code.
+constexpr auto kErrorKinds = std::to_array<ErrorKind>({
+    {ErrorCode::kInvalidArgument, "invalid_argument", 400},
+    {ErrorCode::kPermissionDenied, "permission_denied", 403},
+    {ErrorCode::kNotFound, "not_found", 404},
+    {ErrorCode::kAlreadyExists, "already_exists", 409},
+    {ErrorCode::kFailedPrecondition, "failed_precondition", 409},
+    {ErrorCode::kReadOnly, "read_only", 409},
+    {ErrorCode::kLimitExceeded, "limit_exceeded", 409},
+    {ErrorCode::kNoSpace, "no_space", 409},
+    {ErrorCode::kUnavailable, "unavailable", 503},
+    {ErrorCode::kTimeout, "timeout", 504},
+    {ErrorCode::kIoError, "internal", 500},
+});
+
+template <typename T>
+const ErrorKind& find_error_kind(T ErrorKind::* member, const T& value) {
+  return *std::ranges::find(kErrorKinds.begin(), kErrorKinds.end() - 1, value, member);
+}
+
+}  // namespace
+
+ApiResponse make_json_response(const Json& body) { return {.body = format_json(body) + "\n"}; }
+
+ApiResponse make_error_response(const Error& error) {
+  const ErrorKind& kind = find_error_kind(&ErrorKind::code, error.code);
+  ApiResponse response = make_json_response({{"code", kind.name}, {"message", error.message}});
+  response.status = kind.status;
+  return response;
+}
+
+Result<Json> parse_response(const ApiResponse& response) {
+  Result<Json> body = parse_json_object(response.body);
+  if (!body) {
+    return make_error(ErrorCode::kProtocolError, "unexpected response with HTTP status {}: {}",
+                      response.status, body.error().message);
+  }
+  if (response.status == 200) return body;
+  ObjectReader reader(*body);
+  const std::string name = reader.read_string("code");
+  return make_error(find_error_kind<std::string_view>(&ErrorKind::name, name).code, "{}",
+                    reader.read_string("message"));
+}
+
+std::string make_resource_path(std::string_view collection, std::string_view name,
+                               std::string_view suffix) {
+  std::string path = fmt::format("/v1/{}/", collection);
+  for (const char character : name) {
+    if (absl::ascii_isalnum(character) || std::string_view("-._@").contains(character)) {
+      path += character;
+    } else {
+      path += fmt::format("%{:02X}", static_cast<unsigned char>(character));
+    }
+  }
+  return path.append(suffix);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,1 @@
+pairstore_add_library(catalog pairstore_admin pairstore_api pairstore_client pairstore_uring)

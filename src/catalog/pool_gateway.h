@@ -1,0 +1,75 @@
+#pragma once
+
+#include <future>
+#include <list>
+#include <map>
+#include <thread>
+
+#include "client/pool_client.h"
+#include "uring/uring_runtime.h"
+
+namespace pairstore {
+
+// Blocking, thread-safe access to the pools, through one persistent PoolClient for each on an event
+// loop thread. A call waits only for the pools that it names.
+class PoolGateway {
+ public:
+  explicit PoolGateway(std::unique_ptr<UringRuntime> runtime);
+  ~PoolGateway();
+
+  // Calls start on the event loop thread, and waits for the task that it returns.
+  template <typename T>
+  Result<T> run_task(std::function<Task<Result<T>>(Runtime&)> start) {
+    std::promise<Result<T>> promise;
+    auto future = promise.get_future();
+    start_task([&start, promise = std::move(promise)](Runtime& runtime) mutable {
+      return fulfill_promise(std::move(promise), start(runtime));
+    });
+    try {
+      return future.get();
+    } catch (const std::future_error&) {
+      return make_error(ErrorCode::kUnavailable, "the manager is stopping");
+    }
+  }
+
+  // Queries all of pools concurrently. The result is in their order.
+  std::vector<Result<proto::QueryResult>> query_pools(const std::vector<PoolLocator>& pools,
+                                                      const std::string& selector,
+                                                      Duration timeout);
+  Result<proto::QueryResult> query_pool(const PoolLocator& pool, const std::string& selector,
+                                        Duration timeout);
+  // After a retryable error the command may still be applied.
+  Status execute_command(const PoolLocator& pool, const proto::Command& command, Duration timeout);
+
+  // Fails every unfinished and every later call.
+  void cancel_tasks();
+
+ private:
+  template <typename T>
+  using ClientCall = std::function<Task<Result<T>>(PoolClient&)>;
+
+  template <typename T>
+  static Task<> fulfill_promise(std::promise<T> promise, Task<T> task) {
+    // As a local variable, a cancelled task is destroyed before the promise releases its caller.
+    const Task<T> running_task = std::move(task);
+    promise.set_value(co_await running_task);
+  }
+
+  void start_task(std::move_only_function<Task<>(Runtime&)> start);
+  template <typename T>
+  Task<Result<T>> call_pool(PoolLocator pool, ClientCall<T> call, Duration timeout);
+  Task<Result<proto::QueryResult>> send_query(PoolLocator pool, const std::string& selector,
+                                              Duration timeout);
+  Task<Result<std::vector<Result<proto::QueryResult>>>> send_queries(
+      const std::vector<PoolLocator>& pools, const std::string& selector, Duration timeout);
+
+  std::unique_ptr<UringRuntime> runtime_;
+  // These four belong to the event loop thread.
+  std::map<std::string, std::shared_ptr<PoolClient>> clients_;  // By pool name.
+  std::map<std::string, size_t> call_counts_;                   // Likewise.
+  std::list<Task<>> tasks_;
+  bool is_cancelled_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace pairstore

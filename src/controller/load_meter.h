@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+
+#include "io/periodic_timer.h"
+#include "protocol/admin.pb.h"
+#include "protocol/host_protocol.h"
+
+namespace pairstore {
+
+// Counts the host requests that one pool's event loop serves, and computes recent rates.
+class LoadMeter {
+ public:
+  LoadMeter(Clock& clock, std::function<Duration()> get_busy_time);
+
+  void record_request(const HostRequest& request);
+  [[nodiscard]] proto::PoolLoad get_load() const;
+
+ private:
+  struct Sample {
+    TimePoint time;
+    Duration busy_time;
+    uint64_t read_count;
+    uint64_t write_count;
+  };
+
+  [[nodiscard]] Sample take_sample() const;
+
+  Clock& clock_;
+  std::function<Duration()> get_busy_time_;
+  proto::PoolLoad totals_;
+  std::deque<Sample> samples_;
+  PeriodicTimer sample_timer_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,50 @@
+#include "manager/manager_daemon.h"
+
+#include "daemon/daemon_process.h"
+#include "manager/api_server.h"
+#include "manager/reconciler.h"
+#include "manager/route.h"
+
+namespace pairstore {
+
+Status run_manager(const ClusterConfig& cluster, const DaemonOptions& options) {
+  const auto node = std::ranges::find(cluster.managers, options.node_name, &ManagerConfig::name);
+  if (node == cluster.managers.end()) {
+    return make_error(ErrorCode::kNotFound,
+                      "the cluster file has no manager '{}'; add a [[managers]] table for it",
+                      options.node_name);
+  }
+  DaemonProcess process(options);
+  if (Status locked = process.hold_lock(lock_directory(node->directory)); !locked) return locked;
+  const Result<AuditLog> audit_log = AuditLog::open(node->directory);
+  if (!audit_log) return forward_error(audit_log);
+  auto runtime = UringRuntime::create();
+  if (!runtime) return forward_error(runtime);
+
+  const TlsFiles tls_files;
+  Manager manager(cluster, create_etcd_store(cluster.etcd_members, tls_files), std::move(*runtime));
+  ApiServer server(manager, *audit_log);
+  const Reconciler reconciler(manager, process.get_logger());
+  Status status = server.start_listening(node->address, tls_files);
+  if (status) status = process.start_services(/*loop_count=*/0, nullptr);
+  if (status) status = process.run_until_stopped({});
+  manager.pools.cancel_tasks();
+  return status;
+}
+
+Result<Json> handle_request_locally(const ClusterConfig& cluster, ApiRequest request) {
+  if (!request.path.starts_with("/v1/volumes") && !request.path.starts_with("/v1/snapshots")) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "this command needs a manager; add [[managers]] and [[etcd]] tables to {}",
+                      cluster.path);
+  }
+  const Result<Route> route = match_route(request);
+  if (!route) return forward_error(route);
+  auto runtime = UringRuntime::create();
+  if (!runtime) return forward_error(runtime);
+  Manager manager(cluster, create_memory_store(), std::move(*runtime));
+  const Result<ApiResponse> response = route->handle(manager, request);
+  return response ? parse_response(*response) : forward_error(response);
+}
+
+}  // namespace pairstore

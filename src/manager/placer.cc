@@ -1,0 +1,75 @@
+#include "manager/placer.h"
+
+#include <algorithm>
+
+#include "admin/pair_load.h"
+
+namespace pairstore {
+namespace {
+
+using Samples = std::map<std::string, PoolSample>;
+
+// A pool above either limit is chosen only if every other candidate is above one too.
+constexpr double kMaxUsedFraction = 0.8;
+constexpr double kMaxSurvivorLoad = 0.8;
+
+Task<Result<Samples>> fetch_samples(Runtime& runtime, const ClusterConfig& config) {
+  const auto views = co_await fetch_pool_views(runtime, config, kDefaultStatusTimeout);
+  Samples samples;
+  for (size_t index = 0; index < views.size(); ++index) {
+    const PoolLocator& pool = views[index].pool;
+    const proto::PoolStatus& status = views[index].get_best_reply();
+    const double capacity = pool.get_pool().capacity_bytes;
+    samples[pool.get_pool().name] = {
+        .is_online = views[index].get_server_index().has_value(),
+        .provisioned_fraction = status.provisioned_sector_count() / capacity * kSectorSize,
+        .used_fraction = status.used_bytes() / capacity,
+        .survivor_load = estimate_survivor_load(
+            std::span(views).subspan(index - pool.pool_index, pool.get_pair().pools.size()))};
+  }
+  co_return samples;
+}
+
+}  // namespace
+
+size_t choose_sample(const std::vector<PoolSample>& samples) {
+  const double max_provisioned =
+      std::ranges::max(samples, {}, &PoolSample::provisioned_fraction).provisioned_fraction;
+  const auto get_cost = [max_provisioned](const PoolSample& sample) {
+    const double provisioned =
+        max_provisioned > 0 ? sample.provisioned_fraction / max_provisioned : 0;
+    return std::tuple(!sample.is_online, sample.used_fraction > kMaxUsedFraction,
+                      sample.survivor_load > kMaxSurvivorLoad,
+                      provisioned + sample.used_fraction + sample.survivor_load);
+  };
+  return std::ranges::min_element(samples, {}, get_cost) - samples.begin();
+}
+
+void Placer::refresh_samples() {
+  const ClusterConfig& config = cluster_file_.load_config();
+  Result<Samples> samples =
+      pools_.run_task<Samples>([&](Runtime& runtime) { return fetch_samples(runtime, config); });
+  const std::scoped_lock lock(mutex_);
+  if (samples) samples_ = std::move(*samples);
+}
+
+PoolLocator Placer::choose_pool(const std::vector<PoolLocator>& candidates, uint64_t size_bytes) {
+  std::unique_lock lock(mutex_);
+  const auto is_sampled = [this](const PoolLocator& pool) {
+    return samples_.contains(pool.get_pool().name);
+  };
+  if (!std::ranges::all_of(candidates, is_sampled)) {
+    lock.unlock();
+    refresh_samples();
+    lock.lock();
+  }
+  std::vector<PoolSample> samples;
+  samples.reserve(candidates.size());
+  for (const PoolLocator& pool : candidates) samples.push_back(samples_[pool.get_pool().name]);
+  const PoolLocator& chosen = candidates[choose_sample(samples)];
+  samples_[chosen.get_pool().name].provisioned_fraction +=
+      static_cast<double>(size_bytes) / chosen.get_pool().capacity_bytes;
+  return chosen;
+}
+
+}  // namespace pairstore

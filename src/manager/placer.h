@@ -1,0 +1,35 @@
+#pragma once
+
+#include "catalog/cluster_file.h"
+#include "catalog/pool_gateway.h"
+
+namespace pairstore {
+
+struct PoolSample {
+  bool is_online = false;
+  double provisioned_fraction = 0;  // Of the capacity. Thin volumes can take it far above 1.
+  double used_fraction = 0;
+  double survivor_load = 0;  // Of the pool's pair. See admin/pair_load.h.
+};
+
+// Returns the index of the best of samples for a new volume. Requires that samples is not empty.
+size_t choose_sample(const std::vector<PoolSample>& samples);
+
+// Chooses pools for volumes, by recent measurements and by its own choices since. Thread-safe.
+class Placer {
+ public:
+  Placer(ClusterFile& cluster_file, PoolGateway& pools)
+      : cluster_file_(cluster_file), pools_(pools) {}
+
+  void refresh_samples();
+  // Requires that candidates is not empty. Blocks only if one of them has never been sampled.
+  PoolLocator choose_pool(const std::vector<PoolLocator>& candidates, uint64_t size_bytes);
+
+ private:
+  ClusterFile& cluster_file_;
+  PoolGateway& pools_;
+  std::mutex mutex_;
+  std::map<std::string, PoolSample> samples_;  // By pool name.
+};
+
+}  // namespace pairstore

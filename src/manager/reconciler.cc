@@ -1,0 +1,60 @@
+#include "manager/reconciler.h"
+
+#include <condition_variable>
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kShortInterval = std::chrono::seconds(2);
+constexpr Duration kPoolTimeout = std::chrono::seconds(5);
+
+Status catch_exceptions(const std::function<Status()>& run_job) try {
+  return run_job();
+} catch (const std::exception& error) {
+  return make_error(ErrorCode::kCorruption, "{}", error.what());
+}
+
+// Returns false if a stop was requested.
+bool sleep_unless_stopped(const std::stop_token& stop_token, Duration delay) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, delay, [] { return false; });
+  return !stop_token.stop_requested();
+}
+
+}  // namespace
+
+Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logger)) {
+  start_job("measure the load", kShortInterval, [&manager] {
+    manager.placer.refresh_samples();
+    return Status();
+  });
+  start_job("index the pairs", kShortInterval,
+            [&manager] { return manager.catalog.index_pairs(kPoolTimeout); });
+  start_job("resolve intents", kShortInterval, [&manager, intents = StoredValues()]() mutable {
+    return manager.changes.resolve_abandoned_intents(intents, kPoolTimeout);
+  });
+  start_job("synchronize the catalog", std::chrono::minutes(1), [&manager]() -> Status {
+    const Result<Membership> membership = manager.catalog.read_membership();
+    if (!membership) return forward_error(membership);
+    return manager.catalog.synchronize_pools(membership->list_member_pools(), kPoolTimeout);
+  });
+  start_job("expire request IDs", std::chrono::hours(1),
+            [&manager] { return manager.changes.expire_request_ids(); });
+}
+
+void Reconciler::start_job(std::string name, Duration interval, std::function<Status()> run_job) {
+  threads_.emplace_back([this, name = std::move(name), interval,
+                         run_job = std::move(run_job)](const std::stop_token& stop_token) {
+    std::string last_message;
+    while (sleep_unless_stopped(stop_token, interval)) {
+      const Status status = catch_exceptions(run_job);
+      const std::string message = status ? "" : status.error().message;
+      if (std::exchange(last_message, message) != message && !status) {
+        logger_.log_warning("cannot {}: {}", name, message);
+      }
+    }
+  });
+}
+
+}  // namespace pairstore

@@ -1,0 +1,94 @@
+#include "manager/route.h"
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+namespace {
+
+constexpr const char* kTokenPrefix = "tokens/";
+constexpr char kTokenSeparator = '~';
+// Not a valid token name.
+constexpr const char* kClusterSecretPrincipal = "(cluster secret)";
+
+Role parse_role(std::string_view name) {
+  for (const Role role : {Role::kReadOnly, Role::kAdministrator}) {
+    if (format_role(role) == name) return role;
+  }
+  return Role::kAnonymous;
+}
+
+Result<ApiResponse> create_token(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  const std::string name = body.read_string("name");
+  const std::string role = body.read_string("role");
+  Status status = body.check_keys({"name", "role"});
+  if (status) status = validate_volume_name(name, "token");
+  if (!status) return forward_error(status);
+  if (parse_role(role) == Role::kAnonymous) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "role '{}' is unknown; use administrator or read-only", role);
+  }
+  const std::string key = kTokenPrefix + name;
+  const std::string token = name + kTokenSeparator + generate_random_hex(32);
+  const Json record{{"role", role}, {"sha256", hash_token(token)}};
+  const Result<bool> is_committed = manager.store->commit_transaction(
+      {.expected_revisions = {{key, 0}}, .writes = {{key, format_json(record)}}});
+  if (!is_committed) return forward_error(is_committed);
+  if (*is_committed) return make_json_response({{"name", name}, {"role", role}, {"token", token}});
+  return make_error(ErrorCode::kAlreadyExists,
+                    "token '{}' already exists; revoke it or choose another name", name);
+}
+
+Result<ApiResponse> list_tokens(Manager& manager, const ApiRequest&) {
+  const Result<StoredValues> records = manager.store->read_prefix(kTokenPrefix);
+  if (!records) return forward_error(records);
+  Json tokens = Json::array();
+  for (const auto& [name, record] : *records) {
+    tokens.push_back({{"name", name}, {"role", Json::parse(record.value).at("role")}});
+  }
+  return make_json_response({{"tokens", tokens}});
+}
+
+Result<ApiResponse> revoke_token(Manager& manager, const ApiRequest& request) {
+  const std::string& name = request.parameters.at("name");
+  const Result<StoredValue> record = manager.store->read_key(kTokenPrefix + name);
+  if (!record) return forward_error(record);
+  if (!record->is_present()) {
+    return make_error(ErrorCode::kNotFound,
+                      "token '{}' does not exist; `pairstore token list` shows the names", name);
+  }
+  const auto deleted =
+      manager.store->commit_transaction({.writes = {{kTokenPrefix + name, std::nullopt}}});
+  if (!deleted) return forward_error(deleted);
+  return make_json_response();
+}
+
+}  // namespace
+
+std::string_view format_role(Role role) {
+  return std::array{"anonymous", "read-only", "administrator"}[std::to_underlying(role)];
+}
+
+// Only hashes are compared, so the time of a comparison reveals nothing about a token.
+Result<ApiPrincipal> authenticate_token(const ClusterConfig& config, KeyValueStore& store,
+                                        const std::string& token) {
+  const std::string hash = hash_token(token);
+  if (hash == hash_token(derive_administrator_token(config))) {
+    return ApiPrincipal{kClusterSecretPrincipal, Role::kAdministrator};
+  }
+  const std::string name = token.substr(0, token.find(kTokenSeparator));
+  if (name == token || !validate_volume_name(name)) return ApiPrincipal();
+  const Result<StoredValue> stored = store.read_key(kTokenPrefix + name);
+  if (!stored) return forward_error(stored);
+  const Json record = parse_json_object(stored->value).value_or(Json::object());
+  ObjectReader reader(record);
+  if (reader.read_string("sha256") != hash) return ApiPrincipal();
+  return ApiPrincipal{name, parse_role(reader.read_string("role"))};
+}
+
+std::vector<Route> list_token_routes() {
+  return {{"GET", "/v1/tokens", Role::kAdministrator, list_tokens},
+          {"POST", "/v1/tokens", Role::kAdministrator, create_token},
+          {"DELETE", "/v1/tokens/{name}", Role::kAdministrator, revoke_token}};
+}
+
+}  // namespace pairstore

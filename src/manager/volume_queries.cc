@@ -1,0 +1,63 @@
+#include "manager/volume_queries.h"
+
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+
+Result<LocatedVolume> fetch_volume(Manager& manager, const std::string& name, Duration timeout) {
+  const Result<PoolLocator> pool = manager.catalog.locate_volume(name, timeout);
+  if (!pool) return forward_error(pool);
+  const auto family = manager.pools.query_pool(*pool, make_family_selector(name), timeout);
+  if (!family) return forward_error(family);
+  const proto::VolumeInfo* info = find_volume_info(*family, name);
+  if (info == nullptr) return make_missing_volume_error(name);
+  return LocatedVolume{*pool, *info};
+}
+
+Result<ApiResponse> list_pool_contents(Manager& manager, Duration timeout, bool lists_snapshots,
+                                       Json (*describe)(const LocatedVolume&)) {
+  const Result<Membership> membership = manager.catalog.read_membership();
+  if (!membership) return forward_error(membership);
+  const std::vector<PoolLocator> pools = membership->list_member_pools();
+  const auto contents = manager.pools.query_pools(pools, {}, timeout);
+  std::multimap<std::string, Json> descriptions;
+  Json errors = Json::array();
+  for (size_t index = 0; index < pools.size(); ++index) {
+    if (!contents[index]) {
+      errors.push_back(contents[index].error().message);
+      continue;
+    }
+    for (const proto::VolumeInfo& info : contents[index]->volumes()) {
+      if (is_snapshot_name(info.name()) != lists_snapshots) continue;
+      descriptions.emplace(info.name(), describe({pools[index], info}));
+    }
+  }
+  Json entries = Json::array();
+  for (auto& [name, description] : descriptions) entries.push_back(std::move(description));
+  return make_json_response(
+      {{lists_snapshots ? "snapshots" : "volumes", std::move(entries)}, {"errors", errors}});
+}
+
+Result<std::vector<PoolLocator>> list_candidate_pools(const Membership& membership,
+                                                      const std::string& name) {
+  std::vector<PoolLocator> pools = membership.list_member_pools(PairState::kActive);
+  if (pools.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no pair is active; use `pairstore pair add`");
+  }
+  std::erase_if(pools, [&name](const PoolLocator& pool) {
+    return !name.empty() && name != pool.get_pair().name && name != get_home_owner(pool) &&
+           name != pool.get_pool().name;
+  });
+  if (!pools.empty()) return pools;
+  return make_error(ErrorCode::kNotFound,
+                    "'{}' is not an active pair, nor a controller or pool of one; see `pairstore "
+                    "pair list` and `pairstore status`",
+                    name);
+}
+
+const std::string& get_home_owner(const PoolLocator& pool) {
+  return pool.get_pair().controllers[pool.get_pool().home_owner_index].name;
+}
+
+}  // namespace pairstore
