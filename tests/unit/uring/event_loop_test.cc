@@ -44,11 +44,23 @@ TEST_F(EventLoopTest, OnlyZeroDelayRestartsRunInTheSameIteration) {
   std::unique_ptr<Timer> timer;
   timer = runtime_->create_timer([&] {
     iterations.push_back(iteration);
-    if (iterations.size() < 3) timer->start(Duration(iterations.size() - 1));
+    if (iterations.size() < 3) timer->start(std::chrono::microseconds(iterations.size() - 1));
   });
   timer->start(Duration::zero());
   ASSERT_TRUE(run_until([&] { return iterations.size() == 3; }));
   EXPECT_THAT(iterations, ElementsAre(0, 0, testing::Gt(0)));
+}
+
+TEST_F(EventLoopTest, EndlessYieldingComputationLetsEventsRun) {
+  bool has_event_run = false;
+  int slice_count = 0;
+  std::unique_ptr<Timer> timer;
+  timer = runtime_->create_timer([&] {
+    if (++slice_count == 10) runtime_->post([&] { has_event_run = true; });
+    timer->start(kYieldDelay);
+  });
+  timer->start(kYieldDelay);
+  EXPECT_TRUE(run_until([&] { return has_event_run; }));
 }
 
 TEST_F(EventLoopTest, ProgressCounterAdvancesWhileIdle) {
