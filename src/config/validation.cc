@@ -111,6 +111,14 @@ class Validator {
               "pool '{}' has {} {}; use a multiple of 4K from 1M to {}", pool.name, key,
               format_size(size), format_size(kMaxPoolCapacity));
     }
+    // Smaller disks would let the pool acknowledge writes that no checkpoint can store.
+    const uint64_t min_disk_size =
+        get_default_data_disk_size(pool.capacity_bytes, pool.data_disks_per_shelf);
+    require(pool.data_disk_size_bytes >= min_disk_size,
+            "pool '{}' has data_disk_size {}, but capacity {} needs {}; lower capacity, or raise "
+            "data_disks_per_shelf",
+            pool.name, format_size(pool.data_disk_size_bytes), format_size(pool.capacity_bytes),
+            format_size(min_disk_size));
   }
 
   void check_name(const std::string& name) {

@@ -145,13 +145,15 @@ def test_added_disks_hold_a_larger_capacity(unstarted_cluster, start_gateway):
     pool = FilledPool(cluster, start_gateway)
     config = cluster.config_path.read_text().replace("per_shelf = 2", "per_shelf = 8", 1)
     cluster.config_path.write_text(config.replace('capacity = "64M"', 'capacity = "512M"', 1))
+    assert "lower capacity" in cluster.run("disk", "add", pool.name, expected_status=1).stderr
+    cluster.config_path.write_text(config.replace('capacity = "64M"', 'capacity = "256M"', 1))
     cluster.run("disk", "add", pool.name)
     cluster.stop()
     cluster.run_dev("up")
-    handle = start_gateway(cluster.create_volume("large", size="450M")).connect("large")
-    for index in range(450):
+    handle = start_gateway(cluster.create_volume("large", size="208M")).connect("large")
+    for index in range(208):
         handle.pwrite(CONTENTS[:MIB], index * MIB)
-    wait_until(lambda: pool.get_status()["used_bytes"] == len(CONTENTS) + 450 * MIB)
+    wait_until(lambda: pool.get_status()["used_bytes"] == len(CONTENTS) + 208 * MIB)
     pool.verify_contents()
 
 
