@@ -41,6 +41,11 @@ class PageStore {
   Task<> finish_transaction();
   void roll_back();
 
+  // As BlockCache::release_entries().
+  Task<> release_cache(Clock& clock, CachePriority priority) {
+    return get_cache(priority).release_entries(clock);
+  }
+
  private:
   struct WrittenPage {
     SharedPage page;

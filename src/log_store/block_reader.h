@@ -15,6 +15,9 @@ class BlockReader {
   void read_blocks(std::shared_ptr<const BlockMapState> map, BlockRange range,
                    MutableByteSpan destination, Callback<Status> on_complete);
 
+  // As BlockCache::release_entries().
+  Task<> release_cache(Clock& clock) { return cache_.release_entries(clock); }
+
  private:
   using TaskList = std::list<Task<>>;
 

@@ -216,6 +216,14 @@ void LogStore::request_background_work() {
   if (needs_relocation || confirmed_->map.has_sweep()) environment_.request_checkpoint();
 }
 
+Task<> LogStore::release_caches() {
+  Clock& clock = environment_.runtime;
+  const std::array tasks{reader_.release_cache(clock),
+                         pages_.release_cache(clock, CachePriority::kLow),
+                         pages_.release_cache(clock, CachePriority::kHigh)};
+  for (const Task<>& task : tasks) co_await task;
+}
+
 void LogStore::handle_disk_state_change() { array_->handle_disk_state_change(); }
 
 Task<std::vector<std::string>> LogStore::verify_contents() {

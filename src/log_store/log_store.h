@@ -27,6 +27,7 @@ class LogStore final : public Store {
   Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
   void confirm_checkpoint() override;
+  Task<> release_caches() override;
   void handle_disk_state_change() override;
   // See verify_checkpoint().
   Task<std::vector<std::string>> verify_contents();

@@ -5,6 +5,7 @@
 #include <array>
 #include <list>
 
+#include "io/condition.h"
 #include "stripes/segment_array.h"
 
 namespace pairstore {
@@ -43,6 +44,16 @@ class BlockCache {
   }
 
   void evict_oldest() { erase(entries_.front().first); }
+
+  // Empties the cache at once. The task frees the entries in slices, and may outlive the cache.
+  Task<> release_entries(Clock& clock) {
+    constexpr size_t kEntriesPerSlice = 64;
+    BlockCache released = std::exchange(*this, {});
+    for (size_t count = 0; released.get_size() > 0; ++count) {
+      if (count % kEntriesPerSlice == 0) co_await yield_to_event_loop(clock);
+      released.evict_oldest();
+    }
+  }
 
  private:
   using EntryList = std::list<std::pair<BlockAddress, Value>>;

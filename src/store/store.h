@@ -88,6 +88,11 @@ class Store {
   // refers to can be reused.
   virtual void confirm_checkpoint() = 0;
 
+  // Empties the caches. The task frees their memory in slices, and may outlive the Store.
+  // Destroying
+  // a Store with full caches would block the event loop for up to 0.6 s per GiB.
+  virtual Task<> release_caches() = 0;
+
   // DiskArray::get_disk_state() has changed for at least one disk.
   virtual void handle_disk_state_change() = 0;
 

@@ -66,6 +66,17 @@ TEST_F(LogStoreReadTest, ReadCacheKeepsTheMostRecentlyUsedBlocks) {
   EXPECT_EQ(count_disk_reads(BlockRange{1, 1, 1}), 1);
 }
 
+TEST_F(LogStoreReadTest, CacheReleaseOutlivesTheStore) {
+  ASSERT_EQ(count_unreadable_blocks({1, 0, 200}), 0);
+  Task<> first_release = store_->release_caches();
+  EXPECT_TRUE(first_release.is_running());
+  EXPECT_GT(count_disk_reads(BlockRange{1, 0, 1}), 1);
+
+  Task<> second_release = store_->release_caches();
+  reopen_store();
+  bed_.run_task(std::move(second_release));
+}
+
 TEST_F(LogStoreReadTest, RandomOverwritesReadNoLocationLeaf) {
   reopen_store();
   // At most the roots of the three trees.
