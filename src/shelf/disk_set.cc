@@ -5,9 +5,6 @@
 namespace pairstore {
 namespace {
 
-constexpr SlotPair::Magic kMailboxMagic{'P', 'S', 'T', 'M', 'L', 'B', 'O', 'X'};
-constexpr uint64_t kMailboxSlotSize = kMaxMailboxRecordSize + kBlockSize;
-constexpr uint64_t kMailboxDiskSize = 2 * kMailboxSlotSize;
 constexpr size_t kMaxReservationSize = 1024;
 
 ShelfDiskConfig make_disk_config(const PoolLocator& pool, size_t shelf_index, uint32_t disk_index) {

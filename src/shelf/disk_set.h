@@ -6,6 +6,10 @@
 
 namespace pairstore {
 
+inline constexpr SlotPair::Magic kMailboxMagic{'P', 'S', 'T', 'M', 'L', 'B', 'O', 'X'};
+inline constexpr uint64_t kMailboxSlotSize = kMaxMailboxRecordSize + kBlockSize;
+inline constexpr uint64_t kMailboxDiskSize = 2 * kMailboxSlotSize;
+
 // One pool's disks in one shelf, with their reservation and the mailbox record. At most one of the
 // methods that return a Task may be running.
 class DiskSet {

@@ -1,6 +1,7 @@
 #include "shelf/shelf_server.h"
 
 #include "base/logger.h"
+#include "base/test_hooks.h"
 #include "protocol/endpoints.h"
 #include "shelf/disk_set.h"
 #include "shelf/write_throttle.h"
@@ -122,6 +123,7 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
                 std::bind_front(&PoolShelfServer::send_reply, this, request));
     } else {
       const bool is_durable = request.opcode == ShelfOpcode::kWriteDurable;
+      report_shelf_write(request.epoch);
       disk.write(request.offset, payload, is_durable ? Durability::kDurable : Durability::kVolatile,
                  on_status);
     }
@@ -155,7 +157,9 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
       co_return co_await disks_.install_disk(request.disk_index);
     }
     status = disks_.check_session(request);
-    if (status) status = co_await disks_.write_mailbox(std::string(view_as_text(payload)));
+    if (!status) co_return forward_error(status);
+    report_shelf_write(request.epoch);
+    status = co_await disks_.write_mailbox(std::string(view_as_text(payload)));
     if (!status) co_return forward_error(status);
     co_return proto::ShelfState();
   }
@@ -168,6 +172,7 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
     }
     auto state = co_await disks_.reserve_disks(*reservation);
     if (state) {
+      report_granted_reservation(reservation->epoch());
       logger_.log_info("reserved by {} under epoch {}", reservation->holder(),
                        reservation->epoch());
       throttle_.release_all_writes();  // They have an old token, and must not delay the new holder.

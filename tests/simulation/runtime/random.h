@@ -34,7 +34,9 @@ class Random {
   T choose_value(std::initializer_list<T> values) {
     return values.begin()[draw_below(values.size())];
   }
-  auto& choose_element(auto& elements) { return elements[draw_below(elements.size())]; }
+  auto& choose_element(auto& elements) {
+    return *std::next(elements.begin(), draw_below(elements.size()));
+  }
 
  private:
   std::mt19937_64 engine_;

@@ -30,6 +30,7 @@ class Storage::OpenFile final : public DiskFile {
                      .length = data.size(),
                      .data = copy_bytes(data),
                      .durability = durability,
+                     .tag = std::exchange(storage_.next_write_tag_, 0),
                      .on_complete = adapt_status_callback(std::move(on_complete))});
   }
 
@@ -64,6 +65,7 @@ class Storage::OpenFile final : public DiskFile {
     size_t length = 0;
     Bytes data;
     Durability durability = Durability::kVolatile;
+    uint64_t tag = 0;
     uint64_t file_version = 0;
     Callback<Result<ByteSpan>> on_complete;
   };
@@ -127,9 +129,23 @@ class Storage::OpenFile final : public DiskFile {
       apply_interrupted_write(operation);
       return status;
     }
-    apply_write(operation.offset, operation.data);
-    if (is_durable) file_->sync_range(operation.offset, operation.length);
+    if (is_durable) {
+      apply_write(operation, operation.length);
+      file_->sync_range(operation.offset, operation.length);
+    } else {
+      apply_volatile_write(operation);
+    }
     return {};
+  }
+
+  void apply_volatile_write(Operation& operation) {
+    const DiskConditions& conditions = storage_.conditions_;
+    const auto previous_offset = std::exchange(last_volatile_write_offset_, operation.offset);
+    if (!storage_.draw_status(path_, conditions.lost_write_probability)) return;
+    if (previous_offset && !storage_.draw_status(path_, conditions.misdirected_write_probability)) {
+      operation.offset = std::min(*previous_offset, get_size() - operation.length);
+    }
+    apply_write(operation, operation.length);
   }
 
   Status execute_sync(Operation& operation) {
@@ -146,12 +162,14 @@ class Storage::OpenFile final : public DiskFile {
     const size_t partial_length =
         align_down(get_random().draw_between(0, operation.length), kBlockSize);
     const auto length = get_random().choose_value<size_t>({0, partial_length, operation.length});
-    if (length > 0) apply_write(operation.offset, ByteSpan(operation.data).first(length));
+    if (length > 0) apply_write(operation, length);
   }
 
-  void apply_write(uint64_t offset, ByteSpan data) {
-    file_->write_pages(offset, data);
-    if (storage_.write_observer_) storage_.write_observer_(path_, offset, data);
+  void apply_write(const Operation& operation, size_t length) {
+    const ByteSpan data = ByteSpan(operation.data).first(length);
+    file_->write_pages(operation.offset, data);
+    storage_.observed_write_tag_ = operation.tag;
+    if (storage_.write_observer_) storage_.write_observer_(path_, operation.offset, data);
   }
 
   Storage& storage_;
@@ -161,6 +179,7 @@ class Storage::OpenFile final : public DiskFile {
   std::map<uint64_t, Operation> operations_;
   std::vector<uint64_t> stalled_ids_;
   uint64_t last_id_ = 0;
+  std::optional<uint64_t> last_volatile_write_offset_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();  // Null once closed.
 };
 

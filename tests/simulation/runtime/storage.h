@@ -18,6 +18,10 @@ struct DiskConditions {
   double write_failure_probability = 0;
   // Also applies to durable writes. A failed sync loses unsynced writes of its file.
   double sync_failure_probability = 0;
+  // These two apply to volatile writes, and report success. A misdirected write lands at the offset
+  // of the previous volatile write.
+  double lost_write_probability = 0;
+  double misdirected_write_probability = 0;
   // Only files whose path contains this string fail.
   std::string failing_path_substring;
 };
@@ -37,6 +41,9 @@ class Storage {
   void set_stalled(bool is_stalled);
   // observer is called when a DiskFile write changes its file.
   void set_write_observer(WriteObserver observer) { write_observer_ = std::move(observer); }
+  // Attaches tag to the next DiskFile::write() call. The observer can get it; the default is 0.
+  void tag_next_write(uint64_t tag) { next_write_tag_ = tag; }
+  [[nodiscard]] uint64_t get_observed_write_tag() const { return observed_write_tag_; }
 
   [[nodiscard]] std::vector<std::string> list_paths() const;
   // path must exist.
@@ -66,6 +73,8 @@ class Storage {
   DiskConditions conditions_;
   bool is_stalled_ = false;
   WriteObserver write_observer_;
+  uint64_t next_write_tag_ = 0;
+  uint64_t observed_write_tag_ = 0;
   std::map<std::string, std::shared_ptr<SimulatedFile>> files_;
   std::vector<OpenFile*> open_files_;
 };

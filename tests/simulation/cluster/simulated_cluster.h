@@ -1,0 +1,74 @@
+// One pair with one pool, running the production code in a World:
+//
+//   simulation::SimulatedCluster cluster;
+//   ASSERT_TRUE(cluster.wait_until_healthy());
+//   PoolClient& client = cluster.add_client("host");
+//   cluster.get_controller(0).kill();
+//   EXPECT_TRUE(cluster.get_world().run_task(client.open_session()));
+#pragma once
+
+#include <deque>
+
+#include "client/pool_client.h"
+#include "simulation/cluster/simulated_nodes.h"
+
+namespace pairstore::simulation {
+
+// Has the smallest journal, the default settings, and controller 0 as the home owner.
+ClusterConfig make_cluster_config(uint64_t capacity_bytes = 64 * kMiB,
+                                  size_t data_disks_per_shelf = 2);
+
+struct ClusterOptions {
+  uint64_t seed = 1;
+  ClusterConfig config = make_cluster_config();
+  std::string master_key;  // Empty disables encryption.
+};
+
+class SimulatedCluster {
+ public:
+  static constexpr Duration kRecoveryTimeout = std::chrono::minutes(2);
+
+  // Starts every node. No simulated time passes.
+  explicit SimulatedCluster(ClusterOptions options = {});
+
+  World& get_world() { return world_; }
+  [[nodiscard]] PoolLocator get_pool() const { return {.cluster = &config_}; }
+  SimulatedController& get_controller(size_t index) { return controllers_[index]; }
+  SimulatedShelf& get_shelf(size_t index) { return shelves_[index]; }
+  // Runs the operator's requests.
+  Process& get_operator_process() { return operator_process_; }
+
+  // Adds a machine called host_name with a client that lives as long as the cluster.
+  PoolClient& add_client(const std::string& host_name, PoolClientOptions options = {});
+
+  Task<Status> send_admin_request(size_t controller_index, proto::AdminRequest request);
+  Task<Status> hand_over(size_t source_index);
+  Task<Status> take_over_from_disk_log(size_t controller_index);
+  Task<Status> accept_data_loss(size_t controller_index);
+  void set_pair_link_cut(bool is_cut);
+
+  // Returns the index of the controller that serves the highest epoch.
+  [[nodiscard]] std::optional<size_t> find_owner() const;
+  // Succeeds if the pool is served, mirrored and fully redundant, according to the controllers.
+  [[nodiscard]] Status check_health() const;
+
+  // Like World::run_until(), but evaluates predicate only every few simulated milliseconds.
+  bool poll_until(const std::function<bool()>& predicate, Duration timeout = kRecoveryTimeout);
+  bool wait_until_healthy();
+
+ private:
+  ClusterConfig config_;
+  World world_;
+  Process& operator_process_;
+  std::deque<SimulatedShelf> shelves_;
+  std::deque<SimulatedController> controllers_;
+};
+
+// Creates a volume and returns its ID.
+Task<Result<VolumeId>> create_volume(PoolClient& client, std::string name, uint64_t size_bytes);
+Task<Result<Bytes>> read_volume(PoolClient& client, VolumeId volume_id, uint64_t offset,
+                                size_t length);
+Task<Status> write_volume(PoolClient& client, VolumeId volume_id, uint64_t offset, Bytes data);
+Task<Status> zero_volume(PoolClient& client, VolumeId volume_id, uint64_t offset, uint64_t length);
+
+}  // namespace pairstore::simulation

@@ -1,0 +1,79 @@
+// The machines of a pair. Every start, stop and power operation is idempotent, and starting a
+// process on a machine without power does nothing, so faults can overlap freely.
+#pragma once
+
+#include "controller/pool_node.h"
+#include "shelf/shelf_server.h"
+#include "simulation/runtime/world.h"
+#include "watchdog/watchdog.h"
+
+namespace pairstore::simulation {
+
+// What a watchdog wrongly observes of a running controller.
+enum class FalseObservation : uint8_t { kNone, kHung, kExited };
+
+// A controller and its watchdog.
+class SimulatedController final : private ControllerMonitor {
+ public:
+  SimulatedController(World& world, PoolNodeOptions options);
+
+  [[nodiscard]] const std::string& get_name() const { return machine_.get_name(); }
+  Machine& get_machine() { return machine_; }
+  Process& get_process() { return process_; }
+  Process& get_watchdog_process() { return watchdog_process_; }
+  [[nodiscard]] bool is_running() const { return node_ != nullptr; }
+  // Empty unless the controller is running.
+  [[nodiscard]] proto::PoolStatus get_status() const;
+
+  void start();
+  void kill();
+  void shut_down();
+  void start_watchdog();
+  void kill_watchdog();
+  void power_off();
+  // Also starts both processes.
+  void power_on();
+  void set_false_observation(FalseObservation observation) { false_observation_ = observation; }
+
+ private:
+  ControllerObservation observe_controller() override;
+  void reset_controller(uint64_t incarnation) override;
+
+  World& world_;
+  PoolNodeOptions options_;
+  Machine& machine_;
+  Process& process_;
+  Process& watchdog_process_;
+  PoolNode* node_ = nullptr;
+  Watchdog* watchdog_ = nullptr;
+  uint64_t progress_counter_ = 0;
+  FalseObservation false_observation_ = FalseObservation::kNone;
+};
+
+class SimulatedShelf {
+ public:
+  SimulatedShelf(World& world, const PoolLocator& pool, size_t shelf_index);
+
+  [[nodiscard]] const std::string& get_name() const { return process_.get_name(); }
+  Machine& get_machine() { return process_.get_machine(); }
+  Process& get_process() { return process_; }
+  Storage& get_storage() { return get_machine().get_storage(); }
+  // role is "mailbox", "log", "data0", "data1" and so on.
+  [[nodiscard]] std::string get_disk_path(std::string_view role) const;
+
+  void start();
+  void kill();
+  void power_off();
+  // Also starts the process.
+  void power_on();
+  // Lasts until the process ends. 0 removes the limit.
+  void set_data_write_limit(uint64_t bytes_per_second);
+
+ private:
+  PoolLocator pool_;
+  size_t shelf_index_;
+  Process& process_;
+  ShelfServer* server_ = nullptr;
+};
+
+}  // namespace pairstore::simulation

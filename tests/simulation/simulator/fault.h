@@ -1,0 +1,72 @@
+#pragma once
+
+#include <set>
+
+#include "simulation/simulator/workload.h"
+
+namespace pairstore::simulation {
+
+// The stored data that faults have destroyed since the cluster was last healthy. Each method
+// returns whether the promises cover that further loss, and records it if they do.
+class DamageBudget {
+ public:
+  explicit DamageBudget(const Profile& profile) : profile_(&profile) {}
+
+  bool try_damage_journal(size_t controller_index);
+  bool try_damage_shelf(size_t shelf_index);
+  bool try_damage_data_disk(size_t shelf_index, size_t slot_index);
+
+  [[nodiscard]] size_t get_damaged_journal_count() const { return journals_.size(); }
+  [[nodiscard]] bool has_damaged_disks() const { return !data_disks_.empty(); }
+
+ private:
+  using DiskSet = std::set<std::pair<size_t, size_t>>;  // Shelf and slot indexes.
+
+  bool try_damage_data_disks(DiskSet disks);
+
+  const Profile* profile_;
+  std::set<size_t> journals_;
+  std::optional<size_t> shelf_index_;
+  DiskSet data_disks_;
+};
+
+// One occurrence of a fault. Each type of fault uses the targets that apply to it.
+struct Fault {
+  // Returns after duration, or earlier if the round ends.
+  [[nodiscard]] Task<> wait_until_end() const;
+  [[nodiscard]] SimulatedController& get_controller() const {
+    return context.cluster.get_controller(controller_index);
+  }
+  [[nodiscard]] SimulatedController& get_partner() const {
+    return context.cluster.get_controller(1 - controller_index);
+  }
+  [[nodiscard]] SimulatedShelf& get_shelf() const { return context.cluster.get_shelf(shelf_index); }
+
+  RunContext& context;
+  Workload& workload;
+  DamageBudget& damage;
+  Condition& round_end_condition;
+  const bool& has_round_ended;
+  size_t controller_index;
+  size_t shelf_index;
+  Process& host;
+  Duration duration;
+};
+
+struct FaultType {
+  enum class Scope : uint8_t {
+    kSingle,    // The failure of one component, for which P4 limits the stall.
+    kMultiple,  // Several failures, or one that can delay requests for its whole duration.
+  };
+
+  std::string_view name;
+  // Injects the fault, waits, and ends it.
+  Task<> (*inject)(Fault fault);
+  Scope scope = Scope::kSingle;
+};
+
+std::vector<FaultType> list_process_faults();
+std::vector<FaultType> list_network_faults();
+std::vector<FaultType> list_storage_faults();
+
+}  // namespace pairstore::simulation

@@ -1,0 +1,89 @@
+#include "simulation/simulator/profile.h"
+
+#include "config/validation.h"
+
+namespace pairstore::simulation {
+namespace {
+
+using std::chrono_literals::operator""us;
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+void randomize_timeouts(Random& random, Settings& settings) {
+  settings.detection.peer_timeout = random.choose_value({200ms, 500ms, 1000ms});
+  settings.detection.shelf_timeout = random.choose_value({300ms, 1000ms, 2000ms});
+  settings.detection.host_timeout = random.choose_value({300ms, 1000ms, 2000ms});
+  settings.watchdog.hang_timeout = random.choose_value({100ms, 350ms});
+  settings.watchdog.reset_timeout = random.choose_value({1s, 10s});
+}
+
+void randomize_policies(Random& random, Settings& settings) {
+  settings.takeover.on_stale_mirror =
+      random.choose_value({StaleMirrorPolicy::kOffline, StaleMirrorPolicy::kRecover});
+  settings.giveback.automatic = random.draw_bool(0.7);
+  settings.giveback.stable_period = random.choose_value({100ms, 1000ms, 30000ms});
+  settings.checkpoint.interval = random.choose_value({100ms, 1000ms, 1000ms, 10000ms});
+  settings.store.map_cache_size = random.choose_value<uint64_t>({0, 64 * kKiB});
+  settings.store.read_cache_size = random.choose_value<uint64_t>({0, 256 * kKiB, 8 * kMiB});
+  settings.rebuild.bytes_per_second = random.choose_value({8 * kMiB, 400 * kMiB});
+  if (random.draw_bool(0.1)) settings.scrub.interval = 3s;
+}
+
+void randomize_hardware(Random& random, Profile& profile) {
+  profile.link = {.delay = {10us, random.choose_value({50us, 500us, 3000us})},
+                  .bytes_per_second = random.choose_value<uint64_t>({0, 50 * kMiB, 1000 * kMiB}),
+                  .split_probability = random.choose_value({0.0, 0.1, 0.4}),
+                  .window_size = random.choose_value({64 * kKiB, 256 * kKiB, 4 * kMiB})};
+  profile.disk.latency = {10us, random.choose_value({100us, 1000us, 8000us})};
+  profile.wakeup_latency = {1us, random.choose_value({2us, 50us, 500us})};
+}
+
+}  // namespace
+
+std::string Profile::to_string() const {
+  constexpr std::array kModeNames{"single", "overlapping", "disaster"};
+  const Settings& settings = cluster.config.settings;
+  const PoolConfig& pool = get_pool();
+  return fmt::format(
+      "fault_mode={} round_count={} host_count={} capacity_bytes={} data_disks_per_shelf={} "
+      "recovers_stale_mirror={} peer_timeout={}s shelf_timeout={}s session_expiry={}s",
+      kModeNames[std::to_underlying(fault_mode)], round_count, host_count, pool.capacity_bytes,
+      pool.data_disks_per_shelf, settings.takeover.on_stale_mirror == StaleMirrorPolicy::kRecover,
+      to_seconds(settings.detection.peer_timeout), to_seconds(settings.detection.shelf_timeout),
+      to_seconds(settings.session.expiry));
+}
+
+Profile generate_profile(uint64_t seed) {
+  using enum FaultMode;
+  Random random(seed);
+  Profile profile;
+  profile.fault_mode =
+      random.choose_value({kSingle, kOverlapping, kOverlapping, kOverlapping, kDisaster});
+  profile.round_count = random.draw_between(1, 3);
+  profile.host_count = random.draw_between(2, 4);
+  profile.queue_depth = random.draw_between(1, 3);
+  profile.max_idle_time = random.choose_value({1000ms, 3000ms});
+  profile.large_request_probability = random.choose_value({0.0, 0.0, 0.01, 0.05});
+  profile.may_fill_pool = random.draw_bool(0.1);
+  randomize_hardware(random, profile);
+
+  profile.cluster.seed = random.draw_bits();
+  if (random.draw_bool(0.8)) profile.cluster.master_key = "master key of the simulated cluster";
+  ClusterConfig& config = profile.cluster.config;
+  config = make_cluster_config(profile.may_fill_pool ? kMiB : 16 * kMiB,
+                               random.choose_value({1, 2, 2, 2, 3}));
+  config.pairs[0].pools[0].home_owner_index = random.draw_below(kControllerCount);
+  randomize_policies(random, config.settings);
+  if (profile.fault_mode != kSingle) {
+    randomize_timeouts(random, config.settings);
+    profile.may_expire_sessions = random.draw_bool(0.2);
+  }
+  if (profile.may_expire_sessions) {
+    config.settings.session = {.expiry = config.settings.detection.host_timeout,
+                               .max_count = profile.host_count + 2};
+  }
+  PAIRSTORE_CHECK(validate_cluster_config(config));
+  return profile;
+}
+
+}  // namespace pairstore::simulation

@@ -1,0 +1,197 @@
+// Power loss, I/O errors, and lost, rolled-back or corrupt journals and disks.
+#include "shelf/shelf_disk.h"
+#include "simulation/simulator/fault.h"
+#include "simulation/simulator/stored_records.h"
+
+namespace pairstore::simulation {
+namespace {
+
+Task<> power_off_controller(Fault fault) {
+  if (!fault.damage.try_damage_journal(fault.controller_index)) co_return;
+  fault.get_controller().power_off();
+  co_await fault.wait_until_end();
+  fault.get_controller().power_on();
+}
+
+Task<> replace_journal(Fault fault, StorageSnapshot snapshot, bool reboots) {
+  if (!fault.damage.try_damage_journal(fault.controller_index)) co_return;
+  SimulatedController& controller = fault.get_controller();
+  fault.context.logger.log_info("replaces the journal of {}", controller.get_name());
+  controller.kill();
+  if (reboots) controller.power_off();
+  controller.get_machine().get_storage().restore_snapshot(snapshot);
+  co_await fault.wait_until_end();
+  controller.power_on();
+}
+
+Task<> wipe_journal(Fault fault) { return replace_journal(fault, {}, /*reboots=*/false); }
+
+// Without a reboot, only the partner can expose the loss of the last heartbeat interval's records.
+Task<> roll_back_journal(Fault fault) {
+  if (!fault.get_controller().is_running()) co_return;
+  const StorageSnapshot snapshot =
+      fault.get_controller().get_machine().get_storage().take_snapshot();
+  co_await fault.wait_until_end();
+  co_await replace_journal(fault, snapshot, fault.context.profile.fault_mode != FaultMode::kSingle);
+}
+
+Task<> power_off_shelf(Fault fault) {
+  fault.get_shelf().power_off();
+  co_await fault.wait_until_end();
+  fault.get_shelf().power_on();
+}
+
+Task<> power_off_all_shelves(Fault fault) {
+  std::array<Task<>, kShelfCount> outages;
+  for (fault.shelf_index = 0; fault.shelf_index < kShelfCount; ++fault.shelf_index) {
+    outages[fault.shelf_index] = power_off_shelf(fault);
+  }
+  for (const Task<>& outage : outages) co_await outage;
+}
+
+// The second controller keeps its power unless the DamageBudget allows the loss of both journals.
+Task<> power_off_site(Fault fault) {
+  const Task<> shelf_outage = power_off_all_shelves(fault);
+  const Task<> controller_outage = power_off_controller(fault);
+  fault.controller_index = 1 - fault.controller_index;
+  co_await power_off_controller(fault);
+  co_await controller_outage;
+  co_await shelf_outage;
+}
+
+Task<> replace_shelf_files(Fault fault, StorageSnapshot snapshot) {
+  fault.context.logger.log_info("replaces files of {}", fault.get_shelf().get_name());
+  fault.get_shelf().kill();
+  fault.get_shelf().get_storage().restore_snapshot(snapshot);
+  co_await fault.wait_until_end();
+  fault.get_shelf().start();
+}
+
+Task<> wipe_shelf(Fault fault) {
+  const StorageSnapshot no_files;
+  if (fault.damage.try_damage_shelf(fault.shelf_index))
+    co_await replace_shelf_files(fault, no_files);
+}
+
+// Beside other faults, a rollback is covered only if the other shelves' records expose it.
+Task<> roll_back_shelf(Fault fault) {
+  SimulatedCluster& cluster = fault.context.cluster;
+  const StorageSnapshot snapshot = fault.get_shelf().get_storage().take_snapshot();
+  const proto::MailboxRecord old_record = read_stored_record(fault.get_shelf());
+  co_await fault.wait_until_end();
+  const bool is_covered = fault.context.profile.fault_mode == FaultMode::kSingle ||
+                          is_rollback_detectable(cluster, fault.shelf_index, old_record);
+  if (is_covered && fault.damage.try_damage_shelf(fault.shelf_index)) {
+    co_await replace_shelf_files(fault, snapshot);
+  }
+}
+
+Task<> wipe_disk(Fault fault, std::string path) {
+  fault.context.logger.log_info("removes {}", path);
+  fault.get_shelf().kill();
+  fault.get_shelf().get_storage().remove_file(path);
+  co_await fault.wait_until_end();
+  fault.get_shelf().start();
+}
+
+Task<> wipe_mailbox_or_log_disk(Fault fault) {
+  const std::string path =
+      fault.get_shelf().get_disk_path(fault.context.random.draw_bool() ? "mailbox" : "log");
+  if (fault.damage.try_damage_shelf(fault.shelf_index)) co_await wipe_disk(fault, path);
+}
+
+// Returns the path of a data disk in the fault's shelf, if the DamageBudget allows its loss.
+std::optional<std::string> draw_expendable_data_disk(const Fault& fault) {
+  const size_t slot_index =
+      fault.context.random.draw_below(fault.context.profile.get_pool().data_disks_per_shelf);
+  if (!fault.damage.try_damage_data_disk(fault.shelf_index, slot_index)) return std::nullopt;
+  std::string path = fault.get_shelf().get_disk_path(fmt::format("data{}", slot_index));
+  fault.context.logger.log_info("damages {}", path);
+  return path;
+}
+
+Task<> wipe_data_disk(Fault fault) {
+  const std::optional<std::string> path = draw_expendable_data_disk(fault);
+  if (path) co_await wipe_disk(fault, *path);
+}
+
+Task<> corrupt_data_disk(Fault fault) {
+  Storage& storage = fault.get_shelf().get_storage();
+  const std::optional<std::string> path = draw_expendable_data_disk(fault);
+  if (!path || std::ranges::count(storage.list_paths(), *path) == 0) co_return;
+  Random& random = fault.context.random;
+  const double page_probability = random.draw_bool() ? 0.05 : 1.0;
+  SimulatedFile& file = storage.get_file(*path);
+  const FileSnapshot contents = file.take_snapshot();
+  for (const auto& [page_index, page] : contents.pages) {
+    const uint64_t offset = page_index * kBlockSize;
+    if (offset >= kDiskLabelSize && random.draw_bool(page_probability)) {
+      file.corrupt_bytes(offset + random.draw_below(kBlockSize));
+    }
+  }
+}
+
+Task<> apply_disk_conditions(Fault fault, DiskConditions conditions) {
+  conditions.latency = fault.context.profile.disk.latency;
+  fault.get_shelf().get_storage().get_conditions() = std::move(conditions);
+  co_await fault.wait_until_end();
+  fault.get_shelf().get_storage().get_conditions() = fault.context.profile.disk;
+}
+
+Task<> lose_or_misdirect_writes(Fault fault) {
+  const std::optional<std::string> path = draw_expendable_data_disk(fault);
+  if (!path) co_return;
+  const DiskConditions conditions{.lost_write_probability = 0.3,
+                                  .misdirected_write_probability = 0.3,
+                                  .failing_path_substring = *path};
+  co_await apply_disk_conditions(fault, conditions);
+}
+
+Task<> fail_disk_operations(Fault fault) {
+  Random& random = fault.context.random;
+  const DiskConditions conditions{
+      .read_failure_probability = random.choose_value({0.0, 0.1, 1.0}),
+      .write_failure_probability = random.choose_value({0.0, 0.1, 1.0}),
+      .sync_failure_probability = random.choose_value({0.0, 0.3, 1.0}),
+      .failing_path_substring = random.choose_value({"", "mailbox", "log", "data", "data0"})};
+  fault.context.logger.log_info(
+      "failure probabilities of '*{}*': read {}, write {}, sync {}",
+      conditions.failing_path_substring, conditions.read_failure_probability,
+      conditions.write_failure_probability, conditions.sync_failure_probability);
+  return apply_disk_conditions(fault, conditions);
+}
+
+Task<> stall_disks(Fault fault) {
+  fault.get_shelf().get_storage().set_stalled(true);
+  co_await fault.wait_until_end();
+  fault.get_shelf().get_storage().set_stalled(false);
+}
+
+Task<> throttle_shelf(Fault fault) {
+  fault.get_shelf().set_data_write_limit(fault.context.random.draw_between(128 * kKiB, 2 * kMiB));
+  co_await fault.wait_until_end();
+  fault.get_shelf().set_data_write_limit(0);
+}
+
+}  // namespace
+
+std::vector<FaultType> list_storage_faults() {
+  using enum FaultType::Scope;
+  return {{"power_off_controller", power_off_controller},
+          {"wipe_journal", wipe_journal},
+          {"roll_back_journal", roll_back_journal},
+          {"power_off_shelf", power_off_shelf},
+          {"power_off_all_shelves", power_off_all_shelves, kMultiple},
+          {"power_off_site", power_off_site, kMultiple},
+          {"wipe_shelf", wipe_shelf},
+          {"roll_back_shelf", roll_back_shelf},
+          {"wipe_mailbox_or_log_disk", wipe_mailbox_or_log_disk},
+          {"wipe_data_disk", wipe_data_disk},
+          {"corrupt_data_disk", corrupt_data_disk},
+          {"lose_or_misdirect_writes", lose_or_misdirect_writes},
+          {"fail_disk_operations", fail_disk_operations},
+          {"stall_disks", stall_disks},
+          {"throttle_shelf", throttle_shelf, kMultiple}};
+}
+
+}  // namespace pairstore::simulation

@@ -1,0 +1,43 @@
+#include "simulation/simulator/stored_records.h"
+
+#include "protocol/frame.h"
+#include "shelf/disk_set.h"
+
+namespace pairstore::simulation {
+
+proto::MailboxRecord read_stored_record(SimulatedShelf& shelf) {
+  const std::string path = shelf.get_disk_path("mailbox");
+  if (std::ranges::count(shelf.get_storage().list_paths(), path) == 0) return {};
+  const Bytes slots =
+      shelf.get_storage().get_file(path).read_bytes(kDiskLabelSize, kMailboxDiskSize);
+  const auto value = SlotPair(kMailboxMagic, kMailboxSlotSize).load_value(slots);
+  return parse_message<proto::MailboxRecord>(value.value().value_or(ByteSpan())).value();
+}
+
+std::string describe_record(const proto::MailboxRecord& record) {
+  const auto describe_position = [](const proto::JournalPosition& position) {
+    return fmt::format("{}:{}", position.epoch(), position.lsn());
+  };
+  return fmt::format("epoch={} version={} owner={} {} checkpoint={} disk_log_start={} committed={}",
+                     record.epoch(), record.version(), record.current_owner(),
+                     proto::MirrorState_Name(record.mirror_state()),
+                     describe_position(record.checkpoint()), describe_position(record.disk_log_start()),
+                     describe_position(record.committed()));
+}
+
+bool is_rollback_detectable(SimulatedCluster& cluster, size_t shelf_index,
+                            const proto::MailboxRecord& old_record) {
+  for (size_t other_index = 0; other_index < kShelfCount; ++other_index) {
+    if (other_index == shelf_index) continue;
+    const proto::MailboxRecord record = read_stored_record(cluster.get_shelf(other_index));
+    if (record.shelf_versions().empty()) return false;
+    const proto::RecordVersion& known = record.shelf_versions(static_cast<int>(shelf_index));
+    if (std::pair(known.epoch(), known.version()) <=
+        std::pair(old_record.epoch(), old_record.version())) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace pairstore::simulation
