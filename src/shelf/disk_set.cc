@@ -117,6 +117,10 @@ Task<Result<proto::ShelfState>> DiskSet::reserve_disks(proto::Reservation reserv
   for (const auto& disk : disks_) co_await disk->wait_until_idle();
   if (auto status = get_mailbox_status(); !status) co_return forward_error(status);
 
+  failed_disk_indexes_.clear();
+  for (size_t index = 0; index < disks_.size(); ++index) {
+    if (!disks_[index]->get_status()) failed_disk_indexes_.push_back(index);
+  }
   session_token_ = runtime_.generate_random() | 1U;
   proto::ShelfState state = get_state();
   state.set_session_token(*session_token_);
@@ -181,6 +185,20 @@ Task<Result<proto::ShelfState>> DiskSet::install_disk(uint32_t disk_index) {
   co_await disk->load_label();
   co_await disk->assign_new_id();
   co_return get_state();
+}
+
+Task<> DiskSet::retry_failed_disks() {
+  for (const size_t index : failed_disk_indexes_) {
+    if (!session_token_) break;
+    ShelfDisk& disk = *disks_[index];
+    co_await disk.load_label();
+    if (disk.get_label().reservation().epoch() <= reservation_.epoch()) {
+      co_await disk.write_label(reservation_);
+    }
+    if (!disk.get_status()) continue;
+    record_probe("shelf.failed_disk_recovered");
+    session_token_.reset();
+  }
 }
 
 Status DiskSet::check_session(const ShelfRequest& request) const {

@@ -31,6 +31,9 @@ class DiskSet {
 
   // Implements ShelfOpcode::kInstallDisk.
   Task<Result<proto::ShelfState>> install_disk(uint32_t disk_index);
+  // Writes the label of each disk that the last reservation reported as failed. If one works again,
+  // invalidates the session token, so that the owner reserves again and learns of it.
+  Task<> retry_failed_disks();
 
   // The fence. Call it immediately before request's I/O starts.
   [[nodiscard]] Status check_session(const ShelfRequest& request) const;
@@ -55,7 +58,8 @@ class DiskSet {
   size_t shelf_index_ = 0;
   std::vector<std::unique_ptr<ShelfDisk>> disks_;
   proto::Reservation reservation_;
-  std::optional<uint64_t> session_token_;  // Empty until a reserve has completed.
+  std::optional<uint64_t> session_token_;    // Empty until a reserve has completed.
+  std::vector<size_t> failed_disk_indexes_;  // As reported with session_token_.
   uint64_t heartbeat_count_ = 0;
   SlotPair record_slots_;
   std::optional<std::string> record_;  // Empty until it is loaded.

@@ -2,6 +2,7 @@
 
 #include "base/logger.h"
 #include "base/test_hooks.h"
+#include "io/periodic_timer.h"
 #include "protocol/endpoints.h"
 #include "shelf/disk_set.h"
 #include "shelf/write_throttle.h"
@@ -42,6 +43,10 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
                                std::bind_front(&ShelfConnections::add_connection, &connections_));
     if (!listener) return forward_error(listener);
     listener_ = std::move(*listener);
+    disk_retry_timer_.emplace(runtime_, pool.get_settings().detection.shelf_timeout, [this] {
+      is_disk_retry_due_ = true;
+      control_condition_.notify_all();
+    });
     control_task_ = serve_control_requests();
     return {};
   }
@@ -135,7 +140,9 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
     if (!load_status) logger_.log_error("mailbox is unavailable: {}", load_status.error().message);
     connections_.start_reading();
     while (true) {
-      while (control_queue_.empty()) co_await control_condition_.wait();
+      while (control_queue_.empty() && !is_disk_retry_due_) co_await control_condition_.wait();
+      if (std::exchange(is_disk_retry_due_, false)) co_await disks_.retry_failed_disks();
+      if (control_queue_.empty()) continue;
       const QueuedShelfRequest entry = std::move(control_queue_.front());
       control_queue_.pop_front();
       const auto state = co_await execute_control_request(entry.request, entry.payload);
@@ -196,6 +203,8 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
   WriteThrottle throttle_;
   std::deque<QueuedShelfRequest> control_queue_;  // Bounded by the connections' limits.
   Condition control_condition_;
+  std::optional<PeriodicTimer> disk_retry_timer_;
+  bool is_disk_retry_due_ = false;
   Task<> control_task_;
   std::unique_ptr<Listener> listener_;
 };
