@@ -21,7 +21,7 @@ enum class Mutation : uint8_t {
 
 struct CommittedRequest {
   std::string_view pool_name;
-  uint64_t client_id;
+  uint64_t client_id;  // 0 if the record is not a host's request.
   uint64_t sequence_number;
   uint64_t epoch;
   uint64_t lsn;
@@ -34,7 +34,7 @@ inline constexpr bool kHasTestHooks = true;
 struct TestHooks {
   Mutation mutation = Mutation::kNone;
   std::map<std::string_view, uint64_t> probe_counts;
-  // Called for each committed journal record of a request. A later owner may repeat a record.
+  // Called for each committed journal record. A later owner may repeat a record.
   std::function<void(const CommittedRequest&)> on_request_committed;
   std::function<void(std::string_view name)> on_probe;
   // A shelf is about to write a request of this epoch to a disk file.

@@ -13,7 +13,6 @@ void report_committed_requests(const NodeContext& node, uint64_t begin_offset,
   for (uint64_t offset = begin_offset; offset < end_offset;) {
     const Record record = node.replica.get_ring().get_record(offset);
     offset = record.end.offset;
-    if (record.header.client_id == 0) continue;
     report_committed_request({.pool_name = node.pool.get_pool().name,
                               .client_id = record.header.client_id,
                               .sequence_number = record.header.sequence_number,

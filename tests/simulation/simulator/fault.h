@@ -16,7 +16,8 @@ class DamageBudget {
   bool try_damage_shelf(size_t shelf_index);
   bool try_damage_data_disk(size_t shelf_index, size_t slot_index);
 
-  [[nodiscard]] size_t get_damaged_journal_count() const { return journals_.size(); }
+  // Returns controller indexes.
+  [[nodiscard]] const std::set<size_t>& get_damaged_journals() const { return journals_; }
   [[nodiscard]] bool has_damaged_disks() const { return !data_disks_.empty(); }
 
  private:

@@ -35,7 +35,8 @@ void InvariantMonitor::forget_committed_requests() {
 
 void InvariantMonitor::check_committed_request(const CommittedRequest& request) {
   const RequestId id{request.client_id, request.sequence_number};
-  if (const Lsn lsn = lsns_by_request_.emplace(id, request.lsn).first->second; lsn != request.lsn) {
+  if (const Lsn lsn = lsns_by_request_.emplace(id, request.lsn).first->second;
+      request.client_id != 0 && lsn != request.lsn) {
     context_.report_violation(
         "applied twice: request {} of client {} is committed at LSNs {} and {}",
         request.sequence_number, request.client_id, lsn, request.lsn);

@@ -83,7 +83,8 @@ bool Simulation::wait_for_owner() {
 
 // With both journals intact, the pool must return without an operator.
 void Simulation::restore_service(const DamageBudget& damage) {
-  if (damage.get_damaged_journal_count() == 0 || wait_for_owner()) return;
+  const std::set<size_t>& damaged_journals = damage.get_damaged_journals();
+  if (damaged_journals.empty() || wait_for_owner()) return;
   for (size_t index = 0; index < kControllerCount; ++index) {
     const Status status = context_.world.run_task(context_.cluster.take_over_from_disk_log(index));
     if (status) {
@@ -93,17 +94,31 @@ void Simulation::restore_service(const DamageBudget& damage) {
     context_.logger.log_info("takeover from the disk log failed: {}", status.error().message);
   }
   if (wait_for_owner()) return;
-  is_rollback_allowed_ = damage.get_damaged_journal_count() == kControllerCount;
-  if (is_rollback_allowed_) accept_data_loss();
+  is_rollback_allowed_ = damaged_journals.size() == kControllerCount;
+  if (is_rollback_allowed_) {
+    accept_data_loss(context_.random.draw_below(kControllerCount));
+  } else if (is_uncommitted_record_required()) {
+    record_probe("simulator.gap_without_data_loss");
+    accept_data_loss(1 - *damaged_journals.begin());
+  }
 }
 
-void Simulation::accept_data_loss() {
+// A takeover records the end of its journal as committed before the disk log has it. The loss of
+// that journal is then reported as a gap, but every acknowledged write must still be recovered.
+bool Simulation::is_uncommitted_record_required() {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    const Lsn lsn = read_stored_record(context_.cluster.get_shelf(index)).committed().lsn();
+    if (lsn != 0 && !monitor_.is_committed(lsn)) return true;
+  }
+  return false;
+}
+
+void Simulation::accept_data_loss(size_t controller_index) {
   record_probe("simulator.accepted_data_loss");
   context_.logger.log_info("the operator accepts data loss");
   has_accepted_data_loss_ = true;
   monitor_.forget_committed_requests();
   for (Host* host : workload_.get_hosts()) host->expect_data_loss();
-  const size_t controller_index = context_.random.draw_below(kControllerCount);
   const Status status =
       context_.world.run_task(context_.cluster.accept_data_loss(controller_index));
   if (!status) {
@@ -151,6 +166,7 @@ void Simulation::scrub_disks() {
 void Simulation::check_stored_data() {
   SimulatedCluster& cluster = context_.cluster;
   for (size_t index = 0; index < kControllerCount; ++index) cluster.get_controller(index).kill();
+  context_.world.run_for(std::chrono::seconds(1));  // Their last requests may still be in flight.
   const auto defects =
       context_.world.run_task(check_pool(cluster.get_operator_process(), cluster.get_pool()));
   if (!defects) {

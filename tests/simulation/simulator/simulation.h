@@ -39,7 +39,8 @@ class Simulation {
   void apply_hardware_profile();
   bool wait_for_owner();
   void restore_service(const DamageBudget& damage);
-  void accept_data_loss();
+  bool is_uncommitted_record_required();
+  void accept_data_loss(size_t controller_index);
   void wait_until_healthy();
   void scrub_disks();
   void check_stored_data();

@@ -149,11 +149,16 @@ Task<> lose_or_misdirect_writes(Fault fault) {
 
 Task<> fail_disk_operations(Fault fault) {
   Random& random = fault.context.random;
-  const DiskConditions conditions{
+  DiskConditions conditions{
       .read_failure_probability = random.choose_value({0.0, 0.1, 1.0}),
       .write_failure_probability = random.choose_value({0.0, 0.1, 1.0}),
       .sync_failure_probability = random.choose_value({0.0, 0.3, 1.0}),
       .failing_path_substring = random.choose_value({"", "mailbox", "log", "data", "data0"})};
+  // An unreadable block counts as lost, even if the error is transient.
+  if (conditions.read_failure_probability > 0 &&
+      !fault.damage.try_damage_shelf(fault.shelf_index)) {
+    conditions.read_failure_probability = 0;
+  }
   fault.context.logger.log_info(
       "failure probabilities of '*{}*': read {}, write {}, sync {}",
       conditions.failing_path_substring, conditions.read_failure_probability,
