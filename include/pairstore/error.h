@@ -31,6 +31,7 @@ enum class ErrorCode : uint8_t {
   kCancelled = 19,
   kLimitExceeded = 20,
   kReadOnly = 21,
+  kMoved = 22,  // The volume is now in another pool. The request was not applied.
 };
 
 struct Error {

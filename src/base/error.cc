@@ -51,6 +51,8 @@ std::string_view describe_error_code(ErrorCode code) {
       return "limit exceeded";
     case ErrorCode::kReadOnly:
       return "volume is read-only";
+    case ErrorCode::kMoved:
+      return "volume has moved to another pool";
   }
   return "unknown error code";
 }

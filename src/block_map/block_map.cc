@@ -6,6 +6,7 @@ namespace pairstore {
 namespace {
 
 constexpr size_t kEntriesPerScan = 256;
+constexpr size_t kEntriesPerDifference = 2048;
 constexpr Duration kEntryScanCost(100);
 
 // Calls visitor(chunk, data blocks in range) for each chunk of the ownership entries.
@@ -61,6 +62,42 @@ void append_mask_ranges(VolumeId volume_id, uint64_t chunk_index, BlockMask mask
   }
 }
 
+struct VisibleChunks {
+  FamilyId family_id = 0;
+  absl::btree_map<uint64_t, OwnedBlocksList> blocks;  // By chunk index.
+  uint64_t end_block = 0;                             // Of the part that was scanned.
+};
+
+// Returns the data blocks of a prefix of range that has about entry_limit ownership entries.
+Task<Result<VisibleChunks>> scan_visible_chunks(PageStore& pages, const BlockMapState& state,
+                                                BlockRange range, size_t entry_limit) {
+  VisibleChunks chunks{.end_block = get_block_interval(range).end};
+  const auto found = state.family_ids.find(range.volume_id);
+  if (found == state.family_ids.end()) co_return chunks;
+  chunks.family_id = found->second;
+
+  const BufferedTree owners(pages, kOwnershipTree, state.ownership_root);
+  const KeyRange keys = get_chunk_key_range(chunks.family_id, get_block_interval(range));
+  const auto scanned = co_await owners.scan(keys, entry_limit);
+  if (!scanned) co_return forward_error(scanned);
+  if (scanned->size() >= entry_limit) {
+    const uint64_t end_chunk = get_key_chunk(scanned->back().key).chunk_index + 1;
+    chunks.end_block = std::min(chunks.end_block, end_chunk * kBlocksPerChunk);
+  }
+  co_await pages.get_slicer().reserve_time(kEntryScanCost * scanned->size());
+  visit_visible_data(*state.families.at(chunks.family_id), *scanned, range,
+                     [&chunks](ChunkId chunk, const OwnedBlocksList& visible) {
+                       chunks.blocks[chunk.chunk_index] = visible;
+                     });
+  co_return chunks;
+}
+
+BlockMask merge_masks(const OwnedBlocksList& list) {
+  BlockMask mask = 0;
+  for (const OwnedBlocks& blocks : list) mask |= blocks.mask;
+  return mask;
+}
+
 }  // namespace
 
 uint64_t BlockMapState::get_mapped_blocks(VolumeId volume_id) const {
@@ -107,25 +144,44 @@ Task<Result<std::vector<BlockRange>>> find_mapped_ranges(PageStore& pages,
                                                          const BlockMapState& state,
                                                          BlockRange range) {
   std::vector<BlockRange> ranges;
-  const auto found = state.family_ids.find(range.volume_id);
-  if (found == state.family_ids.end()) co_return ranges;
-  const FamilyId family_id = found->second;
-
-  const BufferedTree owners(pages, kOwnershipTree, state.ownership_root);
-  KeyRange keys = get_chunk_key_range(family_id, get_block_interval(range));
-  while (keys.begin < keys.end) {
-    const auto scanned = co_await owners.scan(keys, kEntriesPerScan);
-    if (!scanned) co_return forward_error(scanned);
-    keys.begin = scanned->size() < kEntriesPerScan ? keys.end : scanned->back().key.get_group_end();
-    co_await pages.get_slicer().reserve_time(kEntryScanCost * scanned->size());
-    visit_visible_data(*state.families.at(family_id), *scanned, range,
-                       [&](ChunkId chunk, const OwnedBlocksList& visible) {
-                         BlockMask mask = 0;
-                         for (const OwnedBlocks& blocks : visible) mask |= blocks.mask;
-                         append_mask_ranges(range.volume_id, chunk.chunk_index, mask, ranges);
-                       });
+  while (range.block_count > 0) {
+    const auto chunks = co_await scan_visible_chunks(pages, state, range, kEntriesPerScan);
+    if (!chunks) co_return forward_error(chunks);
+    for (const auto& [chunk_index, blocks] : chunks->blocks) {
+      append_mask_ranges(range.volume_id, chunk_index, merge_masks(blocks), ranges);
+    }
+    range.block_count -= chunks->end_block - range.first_block;
+    range.first_block = chunks->end_block;
   }
   co_return ranges;
+}
+
+Task<Result<VolumeDifference>> find_difference(PageStore& pages, const BlockMapState& state,
+                                               BlockRange range, VolumeId base_id) {
+  auto volume = co_await scan_visible_chunks(pages, state, range, kEntriesPerDifference);
+  if (!volume) co_return forward_error(volume);
+  const BlockRange base_range{base_id, range.first_block, volume->end_block - range.first_block};
+  auto base = co_await scan_visible_chunks(pages, state, base_range, kEntriesPerDifference);
+  if (!base) co_return forward_error(base);
+  for (const auto& [chunk_index, blocks] : base->blocks) volume->blocks.try_emplace(chunk_index);
+
+  VolumeDifference difference{.end_block = base->end_block};
+  for (const auto& [chunk_index, blocks] : volume->blocks) {
+    if (chunk_index * kBlocksPerChunk >= difference.end_block) break;
+    const OwnedBlocksList& base_blocks = base->blocks[chunk_index];
+    // Within a family, a block's slot identifies its version.
+    BlockMask shared_mask = 0;
+    for (const OwnedBlocks& version : blocks) {
+      shared_mask |= version.mask & get_slot_mask(base_blocks, version.slot);
+    }
+    if (volume->family_id != base->family_id) shared_mask = 0;
+    const BlockMask data_mask = merge_masks(blocks);
+    append_mask_ranges(range.volume_id, chunk_index, data_mask & ~shared_mask,
+                       difference.written_ranges);
+    append_mask_ranges(range.volume_id, chunk_index, merge_masks(base_blocks) & ~data_mask,
+                       difference.zeroed_ranges);
+  }
+  co_return difference;
 }
 
 }  // namespace pairstore

@@ -33,7 +33,7 @@ struct BlockMapState {
   [[nodiscard]] bool has_sweep() const;
 };
 
-// In both functions, state must stay valid and unchanged until the task ends.
+// In these functions, state must stay valid and unchanged until the task ends.
 
 // Returns a pointer for each block of range. The address of a hole is 0.
 Task<Result<std::vector<BlockPointer>>> find_block_pointers(PageStore& pages,
@@ -44,5 +44,9 @@ Task<Result<std::vector<BlockPointer>>> find_block_pointers(PageStore& pages,
 Task<Result<std::vector<BlockRange>>> find_mapped_ranges(PageStore& pages,
                                                          const BlockMapState& state,
                                                          BlockRange range);
+
+// See Store::compare_volumes().
+Task<Result<VolumeDifference>> find_difference(PageStore& pages, const BlockMapState& state,
+                                               BlockRange range, VolumeId base_id);
 
 }  // namespace pairstore

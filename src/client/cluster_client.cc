@@ -56,22 +56,14 @@ Task<Result<VolumeDescription>> ClusterClient::find_volume(std::string name) {
   co_return co_await search_pools(list_pools(cluster_), name);
 }
 
-PoolClient& ClusterClient::get_pool_client(const PoolLocator& pool) {
-  auto& client = pool_clients_[pool.get_pool().name];
-  if (!client) client = create_pool_client(runtime_, pool, options_.pool_options);
+PoolClient& ClusterClient::get_volume_client(const VolumeDescription& volume) {
+  auto& client = volume_clients_[{volume.pool.get_pool().name, volume.id}];
+  if (!client) client = create_volume_client(runtime_, pools_, volume.pool, volume.id);
   return *client;
 }
 
 Task<Status> ClusterClient::close_sessions(Duration timeout) {
-  std::vector<Task<Status>> tasks;
-  tasks.reserve(pool_clients_.size());
-  for (const auto& [key, client] : pool_clients_) tasks.push_back(client->close_session(timeout));
-  Status first_error;
-  for (const auto& task : tasks) {
-    const Status status = co_await task;
-    if (first_error) first_error = status;
-  }
-  co_return first_error;
+  return pools_->close_sessions(timeout);
 }
 
 Task<Result<VolumeDescription>> ClusterClient::search_pools(std::vector<PoolLocator> pools,

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "client/pool_client.h"
+#include "client/volume_client.h"
 
 namespace pairstore {
 
@@ -38,7 +38,9 @@ class ClusterClient {
 
   // Returns the client for reads and writes on pool, which is created by the first call.
   // find_volume() uses temporary clients, and leaves no connection or session behind.
-  PoolClient& get_pool_client(const PoolLocator& pool);
+  PoolClient& get_pool_client(const PoolLocator& pool) { return pools_->get_client(pool); }
+  // Returns a client for one volume, which follows its moves and shares the pools' sessions.
+  PoolClient& get_volume_client(const VolumeDescription& volume);
   // Calls PoolClient::close_session() on every client that get_pool_client() has returned.
   Task<Status> close_sessions(Duration timeout = std::chrono::seconds(2));
 
@@ -49,7 +51,10 @@ class ClusterClient {
   const ClusterConfig& cluster_;
   ClusterClientOptions options_;
   TimePoint next_lookup_time_ = TimePoint::min();
-  std::map<std::string, std::unique_ptr<PoolClient>> pool_clients_;  // By pool name.
+  std::shared_ptr<PoolClientSet> pools_ =
+      std::make_shared<PoolClientSet>(runtime_, cluster_, options_.pool_options);
+  // The key is the pool name and the volume ID.
+  std::map<std::pair<std::string, VolumeId>, std::unique_ptr<PoolClient>> volume_clients_;
 };
 
 }  // namespace pairstore

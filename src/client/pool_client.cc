@@ -80,8 +80,17 @@ class SessionClient final : public PoolClient {
     proto::Query query;
     query.set_volume_name(volume_name);
     const auto reply = co_await exchange_message(HostOpcode::kQuery, query.SerializeAsString(),
-                                                 Purpose::kUserRequest);
+                                                 Purpose::kSessionlessQuery);
     co_return parse_reply<proto::QueryResult>(reply);
+  }
+
+  Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery query) override {
+    const Purpose purpose =
+        query.has_locate_volume_id() ? Purpose::kUserRequest : Purpose::kSessionlessQuery;
+    if (purpose == Purpose::kUserRequest) start_session();
+    const auto reply =
+        co_await exchange_message(HostOpcode::kMoveQuery, query.SerializeAsString(), purpose);
+    co_return parse_reply<proto::MoveQueryResult>(reply);
   }
 
   Task<Status> open_session() override {
@@ -123,7 +132,7 @@ class SessionClient final : public PoolClient {
 
  private:
   // A message that manages the session neither waits for it nor times out.
-  enum class Purpose : uint8_t { kUserRequest, kSession };
+  enum class Purpose : uint8_t { kUserRequest, kSessionlessQuery, kSession };
 
   void submit_block_operation(Operation operation) {
     if (const Status status =
@@ -144,14 +153,12 @@ class SessionClient final : public PoolClient {
     // The operation shares the buffers, because it outlives this task if the task is cancelled.
     const auto buffers = std::make_shared<std::pair<std::string, Bytes>>(message, Bytes());
     Completion<Status> completion;
-    Operation operation{
-        .opcode = opcode,
-        .payload = view_as_bytes(buffers->first),
-        .reply = &buffers->second,
-        .needs_session = purpose == Purpose::kUserRequest && opcode != HostOpcode::kQuery,
-        .on_complete = [buffers, callback = completion.make_callback()](Status status) mutable {
-          callback(std::move(status));
-        }};
+    Operation operation{.opcode = opcode,
+                        .payload = view_as_bytes(buffers->first),
+                        .reply = &buffers->second,
+                        .needs_session = purpose == Purpose::kUserRequest,
+                        .on_complete = [buffers, callback = completion.make_callback()](
+                                           Status status) mutable { callback(std::move(status)); }};
     if (purpose == Purpose::kSession) {
       dispatcher_.submit_without_timeout(std::move(operation));
     } else {
@@ -181,7 +188,8 @@ class SessionClient final : public PoolClient {
     proto::OpenSession request;
     request.set_instance_name(options_.instance_name);
     request.set_incarnation(incarnation_);
-    request.set_expired_client_id(get_statistics().client_id);
+    request.set_expired_client_id(
+        std::max(get_statistics().client_id, options_.last_older_client_id));
     request.set_first_client_id(first_client_id_);
     dispatcher_.set_session(0, /*is_ready=*/false);
     const auto reply = co_await exchange_message(HostOpcode::kOpenSession,

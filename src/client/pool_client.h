@@ -20,6 +20,9 @@ struct PoolClientOptions {
   std::optional<Duration> request_timeout;
   // Whether to log stalls, relaying and permanent failures.
   bool is_logging_enabled = true;
+  // Set by a client that follows a moved volume here. A session with instance_name and a higher ID
+  // is of a newer incarnation, which has attached the volume since the move, and fences this one.
+  ClientId last_older_client_id = 0;
 };
 
 struct PoolClientStatistics {
@@ -62,6 +65,7 @@ class PoolClient {
   Task<Status> attach_volume(VolumeId volume_id, bool is_forced);
   // An empty volume_name selects every volume. Opens no session, and so fences nothing.
   virtual Task<Result<proto::QueryResult>> query_volumes(std::string volume_name) = 0;
+  virtual Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery query) = 0;
   // Optional: the first request that needs a session opens it.
   virtual Task<Status> open_session() = 0;
   // Waits for unfinished requests and then frees the session and its writer claims, within timeout

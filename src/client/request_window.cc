@@ -17,6 +17,11 @@ uint64_t get_max_length(HostOpcode opcode) {
 
 }  // namespace
 
+uint64_t get_request_length(HostOpcode opcode, uint64_t offset, uint64_t length) {
+  const uint64_t max_length = get_max_length(opcode);
+  return length > max_length ? max_length - (offset % kBlockSize) : length;
+}
+
 ByteSpan RequestWindow::Request::get_payload() const {
   if (header.opcode != HostOpcode::kWrite) return operation->payload;
   return operation->payload.subspan(header.offset - operation->offset, header.length);
@@ -127,14 +132,11 @@ RequestWindow::OperationHandle RequestWindow::allocate_operation(Operation opera
 RequestWindow::Request RequestWindow::split_next_request(Queue& queue) {
   const OperationHandle operation = queue.operations.front();
   queue.operations.pop_front();
-  const uint64_t max_length = get_max_length(operation->opcode);
   const uint64_t offset = operation->offset + operation->issued_length;
-  uint64_t length = operation->length - operation->issued_length;
-  operation->is_queued = length > max_length;
-  if (operation->is_queued) {
-    length = max_length - (offset % kBlockSize);
-    queue.operations.push_back(operation);
-  }
+  const uint64_t remaining_length = operation->length - operation->issued_length;
+  const uint64_t length = get_request_length(operation->opcode, offset, remaining_length);
+  operation->is_queued = length < remaining_length;
+  if (operation->is_queued) queue.operations.push_back(operation);
   operation->issued_length += length;
   ++operation->request_count;
   return {.operation = operation,

@@ -23,6 +23,9 @@ struct Operation {
   Callback<Status> on_complete;
 };
 
+// Returns the length of the first wire request for a range.
+uint64_t get_request_length(HostOpcode opcode, uint64_t offset, uint64_t length);
+
 // Splits operations into wire requests, numbers them, and bounds those that are unanswered. It does
 // no I/O and calls no callback outside run_completions().
 class RequestWindow {

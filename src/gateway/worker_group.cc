@@ -121,7 +121,7 @@ class WorkerGroup final : public nbd::ConnectionServer {
 }  // namespace
 
 NbdExport make_export(ClusterClient& client, const VolumeDescription& volume) {
-  return {volume.name, volume.id, &client.get_pool_client(volume.pool)};
+  return {volume.name, volume.id, &client.get_volume_client(volume)};
 }
 
 Result<std::unique_ptr<nbd::ConnectionServer>> start_worker_group(

@@ -83,7 +83,7 @@ class OpenCluster final : public Cluster {
   Task<> find_and_open_volume(std::string name, OpenCallback on_open) {
     const auto volume = co_await thread_->get_client().find_volume(std::move(name));
     if (!volume) co_return on_open(forward_error(volume));
-    PoolClient& client = thread_->get_client().get_pool_client(volume->pool);
+    PoolClient& client = thread_->get_client().get_volume_client(*volume);
     on_open(std::make_unique<OpenVolume>(thread_, client, volume->id, volume->size_bytes));
   }
 

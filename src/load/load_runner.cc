@@ -36,8 +36,10 @@ class HostGroup {
       const PoolClientOptions options{.request_timeout = workload_.timeout,
                                       .is_logging_enabled = index < volumes_.size()};
       const LoadContext context{*worker.runtime, workload_, worker.statistics, should_stop_};
-      worker.hosts.emplace_back(context, index, volume,
-                                create_pool_client(*worker.runtime, pool, options));
+      const auto pools = std::make_shared<PoolClientSet>(*worker.runtime, *pool.cluster, options);
+      worker.hosts.emplace_back(
+          context, index, volume,
+          create_volume_client(*worker.runtime, pools, pool, volume.description.id));
       pool_of_host.push_back(pool.pool_index * pool.cluster->pairs.size() + pool.pair_index);
     }
     rate_shares_ = compute_host_shares(pool_of_host, workload_.is_skewed);

@@ -54,6 +54,11 @@ Task<Result<std::vector<BlockRange>>> LogStore::find_allocated_ranges(BlockRange
   co_return co_await find_mapped_ranges(pages_, checkpoint->map, range);
 }
 
+Task<Result<VolumeDifference>> LogStore::compare_volumes(BlockRange range, VolumeId base_id) {
+  const std::shared_ptr<const Checkpoint> checkpoint = confirmed_;
+  co_return co_await find_difference(pages_, checkpoint->map, range, base_id);
+}
+
 Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batch) {
   PAIRSTORE_CHECK(!unconfirmed_);
   uint64_t max_free_blocks = 0;

@@ -25,6 +25,7 @@ class LogStore final : public Store {
   void read_blocks(BlockRange range, MutableByteSpan destination,
                    Callback<Status> on_complete) override;
   Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
+  Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
   void confirm_checkpoint() override;
   Task<> release_caches() override;

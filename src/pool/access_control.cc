@@ -1,5 +1,7 @@
 #include "pool/access_control.h"
 
+#include <absl/algorithm/container.h>
+
 #include "base/test_hooks.h"
 #include "protocol/host_rules.h"
 
@@ -95,10 +97,28 @@ Status AccessControl::check_write(ClientId client_id, VolumeId volume_id) const 
   return claims_.check_write(*volume, get_writer(client_id, owner));
 }
 
+Status AccessControl::check_follower(ClientId client_id, const proto::VolumeAccess& access) const {
+  const WriterSession client = get_writer(client_id, sessions_.get_owner(client_id));
+  const auto is_of_host = [&client](const auto& entry) {
+    return entry.host_name() == client.host_name;
+  };
+  if (client.host_name != kAdministratorHostName &&
+      absl::c_none_of(access.mappings(), is_of_host)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the volume was not mapped to host '{}' when it moved", client.host_name);
+  }
+  const auto fence = absl::c_find_if(access.fences(), is_of_host);
+  if (fence == access.fences().end() || !is_fenced_client(*fence, client)) return {};
+  return make_error(
+      ErrorCode::kReservationConflict,
+      "host '{}' was fenced from the volume before it moved; attach again from a new process",
+      client.host_name);
+}
+
 Status AccessControl::check_command(CredentialId credential_id, const proto::Command& command) {
   if (credential_id == kAdministratorCredentialId || command.has_fence_earlier_sessions() ||
       command.has_close_session() || command.access().has_attach_volume() ||
-      command.access().has_release_claims()) {
+      command.access().has_release_claims() || command.move().has_activate_import()) {
     return {};
   }
   return make_error(ErrorCode::kPermissionDenied, "command {} needs the cluster secret",

@@ -34,6 +34,9 @@ class AccessControl {
                                      bool is_write) const;
   // Checks the mapping and the writer claim. Requires an open session.
   [[nodiscard]] Status check_write(ClientId client_id, VolumeId volume_id) const;
+  // Checks a client against the last access state of a volume that has moved, whose new pool does
+  // not know which clients were fenced here. Requires an open session.
+  [[nodiscard]] Status check_follower(ClientId client_id, const proto::VolumeAccess& access) const;
   static Status check_command(CredentialId credential_id, const proto::Command& command);
   // Fails if a registered host holds the writer claim of the volume.
   [[nodiscard]] Status check_unclaimed(const std::string& volume_name) const;

@@ -12,6 +12,7 @@ Status check_sender(const PoolState& state, const RequestContext& context) {
     case HostOpcode::kWrite:
     case HostOpcode::kZero:
     case HostOpcode::kMapAllocation:
+    case HostOpcode::kMoveQuery:
     case HostOpcode::kCommand:
     case HostOpcode::kKeepalive:
       // Revoking a credential closes its sessions.

@@ -44,7 +44,7 @@ Status JournalWriter::append_record(RecordHeader header,
 }
 
 Status JournalWriter::append_command(RecordHeader header, const proto::JournalCommand& command) {
-  if (PoolState::is_volume_operation(command.host_command()) &&
+  if (state_.is_volume_operation(command.host_command()) &&
       state_.get_generations().back().index.has_data()) {
     seal_generation();
   }

@@ -18,6 +18,14 @@ PoolServer::PoolServer(Dependencies dependencies)
                      .interval = dependencies.pool.get_settings().checkpoint.interval,
                      .on_checkpoint = [this] { write_path_.admit_queued_requests(); },
                      .on_failure = std::move(dependencies.on_failure)}),
+      exports_(dependencies.clock, dependencies.state.get_exports(),
+               std::bind_front(&WritePath::handle_request, &write_path_)),
+      move_queries_({.pool = dependencies.pool,
+                     .state = dependencies.state,
+                     .store = dependencies.store,
+                     .checkpointer = checkpointer_,
+                     .tracker = exports_,
+                     .replies = replies_}),
       read_path_(dependencies.state, dependencies.store, cipher_, replies_),
       write_path_({.clock = dependencies.clock,
                    .pool = dependencies.pool,
@@ -26,7 +34,8 @@ PoolServer::PoolServer(Dependencies dependencies)
                    .checkpointer = checkpointer_,
                    .store = dependencies.store,
                    .cipher = cipher_,
-                   .replies = replies_}),
+                   .replies = replies_,
+                   .exports = exports_}),
       throttle_(dependencies.clock, dependencies.state.get_catalog(),
                 std::bind_front(&PoolServer::dispatch_request, this)) {}
 
@@ -49,6 +58,7 @@ Status PoolServer::validate_request(const HostRequest& request, ByteSpan payload
         return is_in_window && payload.size() <= kMaxCommandSize;
       case HostOpcode::kOpenSession:
       case HostOpcode::kQuery:
+      case HostOpcode::kMoveQuery:
       case HostOpcode::kKeepalive:
         return payload.size() <= kMaxCommandSize;
     }
@@ -76,7 +86,7 @@ void PoolServer::handle_request(const RequestContext& context, ByteSpan payload)
   }
   const bool is_write = opcode == HostOpcode::kWrite || opcode == HostOpcode::kZero;
   // A request that will be refused must not use the volume's allowance.
-  if ((is_write || opcode == HostOpcode::kRead) &&
+  if ((is_write || (opcode == HostOpcode::kRead && !exports_.is_from_mover(context.request))) &&
       state_.get_access().check_mapping(context.credential_id, context.request.volume_id,
                                         is_write)) {
     throttle_.submit_request(context, payload);
@@ -95,6 +105,13 @@ void PoolServer::dispatch_request(const RequestContext& context, ByteSpan payloa
       break;
     case HostOpcode::kQuery:
       read_path_.handle_query(context, payload);
+      break;
+    case HostOpcode::kMoveQuery:
+      move_queries_.handle_query(context, payload);
+      break;
+    case HostOpcode::kWrite:
+    case HostOpcode::kZero:
+      exports_.submit_write(context, payload);
       break;
     case HostOpcode::kKeepalive:
       break;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pool/move_queries.h"
 #include "pool/read_path.h"
 #include "pool/volume_throttle.h"
 #include "pool/write_path.h"
@@ -43,6 +44,8 @@ class PoolServer {
   ReplyQueue replies_;
   JournalWriter writer_;
   Checkpointer checkpointer_;
+  ExportTracker exports_;
+  MoveQueryHandler move_queries_;
   ReadPath read_path_;
   WritePath write_path_;
   VolumeThrottle throttle_;

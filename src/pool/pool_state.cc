@@ -27,6 +27,8 @@ Status PoolState::load_checkpoint(ByteSpan metadata) {
   catalog_.load(*message);
   sessions_.load(*message);
   if (Status status = access_.load(message->access()); !status) return status;
+  exports_.load(*message);
+  imports_.load(*message);
   generations_.clear();
   generations_.push_back({.begin_offset = ring_.get_tail().offset});
   checkpoint_metadata_ = view_as_text(metadata);
@@ -67,7 +69,12 @@ bool PoolState::release_checkpoint(const JournalPosition& checkpoint) {
   return true;
 }
 
-bool PoolState::is_volume_operation(const proto::Command& command) {
+bool PoolState::is_volume_operation(const proto::Command& command) const {
+  if (command.has_move()) {
+    // Each host that follows a move sends an activation, and all but the first do nothing.
+    return !command.move().has_activate_import() ||
+           imports_.get_imports().contains(command.move().move_id());
+  }
   return command.has_delete_volume() || command.has_clone_volume() ||
          command.has_create_snapshot() || command.has_restore_snapshot();
 }
@@ -162,6 +169,10 @@ Status PoolState::apply_host_command(const proto::Command& command, ClientId cli
       return add_operations(catalog_.create_snapshot(command.create_snapshot()));
     case proto::Command::kRestoreSnapshot:
       return restore_snapshot(command);
+    case proto::Command::kMove:
+      return add_operations(ExportTable::accepts_command(command.move())
+                                ? exports_.apply_command(command.move())
+                                : imports_.apply_command(command.move()));
     case proto::Command::OPERATION_NOT_SET:
       break;
   }
@@ -213,6 +224,8 @@ void PoolState::seal_generation(const JournalPosition& end) {
   catalog_.save(metadata);
   sessions_.save(metadata);
   access_.save(*metadata.mutable_access());
+  exports_.save(metadata);
+  imports_.save(metadata);
   generations_.back().end = end;
   generations_.back().metadata = metadata.SerializeAsString();
   generations_.push_back({.begin_offset = end.offset});

@@ -3,6 +3,8 @@
 #include <deque>
 
 #include "pool/access_control.h"
+#include "pool/export_table.h"
+#include "pool/import_table.h"
 #include "pool/index_generation.h"
 #include "pool/session_table.h"
 #include "pool/volume_catalog.h"
@@ -38,13 +40,15 @@ class PoolState {
   [[nodiscard]] bool release_checkpoint(const JournalPosition& checkpoint);
 
   // True if the command must be preceded by a boundary when the open generation has data.
-  static bool is_volume_operation(const proto::Command& command);
+  [[nodiscard]] bool is_volume_operation(const proto::Command& command) const;
 
   [[nodiscard]] JournalRing& get_ring() const { return ring_; }
   [[nodiscard]] const VolumeCatalog& get_catalog() const { return catalog_; }
   [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
   [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
   [[nodiscard]] const AccessControl& get_access() const { return access_; }
+  [[nodiscard]] const ExportTable& get_exports() const { return exports_; }
+  [[nodiscard]] const ImportTable& get_imports() const { return imports_; }
   // Oldest first. The last one is open, and the others are sealed.
   [[nodiscard]] const std::deque<Generation>& get_generations() const { return generations_; }
   [[nodiscard]] const std::string& get_checkpoint_metadata() const { return checkpoint_metadata_; }
@@ -71,6 +75,8 @@ class PoolState {
   VolumeCatalog catalog_;
   SessionTable sessions_;
   AccessControl access_{catalog_, sessions_};
+  ExportTable exports_{catalog_, access_};
+  ImportTable imports_{catalog_, access_};
   std::deque<Generation> generations_{1};
   std::string checkpoint_metadata_;
   uint64_t allocation_bytes_ = 0;

@@ -1,6 +1,7 @@
 #include "pool/read_path.h"
 
 #include "pool/allocation_map.h"
+#include "pool/move_queries.h"
 #include "pool/sector_reader.h"
 #include "protocol/frame.h"
 #include "protocol/volume_rules.h"
@@ -60,6 +61,9 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
     for (const Volume& volume : volumes) {
       *result.add_volumes() = describe_volume(volume, context.credential_id);
     }
+  }
+  if (is_administrator || !query->volume_name().empty()) {
+    add_moving_names(state_, query->volume_name(), result);
   }
   replies_.send_read_reply(context, view_as_bytes(result.SerializeAsString()),
                            state_.get_read_barrier_offset());

@@ -13,20 +13,28 @@ Status check_writable(const std::string& name) {
                     "{} is a snapshot, which is read-only; clone it to change it", name);
 }
 
+Status check_count_limit(size_t volume_count) {
+  if (volume_count <= kMaxVolumeCount) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the pool has its limit of {} volumes and snapshots; delete some",
+                    kMaxVolumeCount);
+}
+
 }  // namespace
 
 void VolumeCatalog::load(const proto::PoolMetadata& metadata) {
-  volumes_.clear();
-  volumes_by_id_.clear();
+  *this = {};
   last_volume_id_ = metadata.last_volume_id();
   generation_ = metadata.catalog_generation();
   for (const Volume& volume : metadata.volumes()) insert_volume(volume);
+  for (const Volume& volume : metadata.hidden_volumes()) insert_volume(volume);
 }
 
 void VolumeCatalog::save(proto::PoolMetadata& metadata) const {
   metadata.set_last_volume_id(last_volume_id_);
   metadata.set_catalog_generation(generation_);
   for (const auto& [name, volume] : volumes_) *metadata.add_volumes() = volume;
+  for (const auto& [id, volume] : hidden_volumes_) *metadata.add_hidden_volumes() = volume;
 }
 
 std::vector<std::reference_wrapper<const Volume>> VolumeCatalog::select_volumes(
@@ -71,6 +79,9 @@ Result<const Volume*> VolumeCatalog::check_read_range(VolumeId volume_id, uint64
                                                       uint64_t length) const {
   const auto entry = volumes_by_id_.find(volume_id);
   if (entry == volumes_by_id_.end()) {
+    if (moved_ids_.contains(volume_id)) {
+      return make_error(ErrorCode::kMoved, "volume ID {} has moved to another pool", volume_id);
+    }
     return make_error(ErrorCode::kNotFound, "volume ID {} does not exist", volume_id);
   }
   const Status status = validate_volume_range(offset, length, entry->second->size_bytes());
@@ -128,10 +139,7 @@ VolumeCatalog::Operations VolumeCatalog::delete_volume(
     const proto::Command::DeleteVolume& command) {
   const auto volume = find_volume(command.name());
   if (!volume) return forward_error(volume);
-  const VolumeOperation operation{.target_id = (*volume)->id(), .source_id = 0};
-  volumes_by_id_.erase(operation.target_id);
-  volumes_.erase(command.name());
-  return std::vector{operation};
+  return std::vector{remove_volume((*volume)->id())};
 }
 
 VolumeCatalog::Operations VolumeCatalog::clone_volume(const proto::Command::CloneVolume& command) {
@@ -182,6 +190,52 @@ VolumeCatalog::Operations VolumeCatalog::restore_snapshot(
   return operations;
 }
 
+Status VolumeCatalog::check_volume_count(size_t new_volume_count) const {
+  return check_count_limit(volumes_by_id_.size() + new_volume_count);
+}
+
+Status VolumeCatalog::check_hidden_volume_count(size_t new_volume_count) const {
+  return check_count_limit(hidden_volumes_.size() + new_volume_count);
+}
+
+VolumeOperation VolumeCatalog::add_hidden_volume(VolumeId source_id, uint64_t size_bytes) {
+  Volume& volume = add_volume("", Volume());
+  volume.set_size_bytes(size_bytes);
+  volume.set_lineage_id(source_id == 0 ? volume.id() : volumes_by_id_.at(source_id)->lineage_id());
+  return {.target_id = volume.id(), .source_id = source_id};
+}
+
+void VolumeCatalog::publish_hidden_volume(VolumeId volume_id, Volume attributes) {
+  const auto hidden = hidden_volumes_.extract(volume_id);
+  attributes.set_id(volume_id);
+  attributes.set_size_bytes(hidden.mapped().size_bytes());
+  attributes.set_lineage_id(hidden.mapped().lineage_id());
+  insert_volume(attributes);
+}
+
+VolumeOperation VolumeCatalog::remove_volume(VolumeId volume_id) {
+  const std::string name = volumes_by_id_.extract(volume_id).mapped()->name();
+  volumes_.erase(name);
+  hidden_volumes_.erase(volume_id);
+  return {.target_id = volume_id, .source_id = 0};
+}
+
+void VolumeCatalog::set_name_reserved(const std::string& name, bool is_reserved) {
+  if (is_reserved) {
+    reserved_names_.insert(name);
+  } else {
+    reserved_names_.erase(name);
+  }
+}
+
+void VolumeCatalog::set_moved(const VolumeIdList& volume_ids, bool is_moved) {
+  if (is_moved) {
+    moved_ids_.insert(volume_ids.begin(), volume_ids.end());
+  } else {
+    for (const VolumeId volume_id : volume_ids) moved_ids_.erase(volume_id);
+  }
+}
+
 Result<Volume*> VolumeCatalog::find_volume(const std::string& name) {
   const auto entry = volumes_.find(name);
   if (entry == volumes_.end()) {
@@ -210,12 +264,10 @@ Status VolumeCatalog::check_new_volume(const std::string& name, size_t new_volum
     return make_error(ErrorCode::kAlreadyExists, "{} {} already exists", get_volume_kind(name),
                       name);
   }
-  if (volumes_.size() + new_volume_count > kMaxVolumeCount) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      "the pool has its limit of {} volumes and snapshots; delete some",
-                      kMaxVolumeCount);
+  if (is_name_reserved(name)) {
+    return make_error(ErrorCode::kAlreadyExists, "volume {} is being moved to this pool", name);
   }
-  return {};
+  return check_volume_count(new_volume_count);
 }
 
 Volume& VolumeCatalog::add_volume(const std::string& name, const Volume& source) {
@@ -228,7 +280,8 @@ Volume& VolumeCatalog::add_volume(const std::string& name, const Volume& source)
 }
 
 Volume& VolumeCatalog::insert_volume(const Volume& volume) {
-  Volume& entry = volumes_.emplace(volume.name(), volume).first->second;
+  Volume& entry = volume.name().empty() ? hidden_volumes_[volume.id()] : volumes_[volume.name()];
+  entry = volume;
   volumes_by_id_[entry.id()] = &entry;
   return entry;
 }

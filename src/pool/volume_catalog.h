@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 
@@ -12,6 +13,7 @@ namespace pairstore {
 inline constexpr size_t kMaxVolumeCount = 16384;  // Per pool, with snapshots.
 
 using Volume = proto::PoolMetadata::Volume;
+using VolumeIdList = google::protobuf::RepeatedField<VolumeId>;
 
 // The names and sizes of a pool's volumes. A snapshot is a read-only volume named VOLUME@SNAPSHOT.
 // Volumes, snapshots and clones do not depend on each other, and can be deleted in any order.
@@ -51,6 +53,23 @@ class VolumeCatalog {
   Operations create_snapshot(const proto::Command::SnapshotSet& command);
   Operations restore_snapshot(const proto::Command::SnapshotSet& command);
 
+  // The rest is for moves. A hidden volume has no name, and is reachable only by its ID.
+  [[nodiscard]] Status check_volume_count(size_t new_volume_count) const;
+  // Ignores the named volumes, so that volumes can leave a pool that has its limit of them.
+  [[nodiscard]] Status check_hidden_volume_count(size_t new_volume_count) const;
+  // The new volume is a clone of source_id, or empty if that is 0.
+  VolumeOperation add_hidden_volume(VolumeId source_id, uint64_t size_bytes);
+  // Takes everything from attributes except the ID, the size and the lineage. Requires a free name.
+  void publish_hidden_volume(VolumeId volume_id, Volume attributes);
+  VolumeOperation remove_volume(VolumeId volume_id);
+  // No volume with a reserved name can be created.
+  void set_name_reserved(const std::string& name, bool is_reserved);
+  [[nodiscard]] bool is_name_reserved(const std::string& name) const {
+    return reserved_names_.contains(name);
+  }
+  // Requests for a moved volume fail with kMoved instead of kNotFound.
+  void set_moved(const VolumeIdList& volume_ids, bool is_moved);
+
  private:
   Result<Volume*> find_volume(const std::string& name);
   // Returns the volumes that the snapshot set names.
@@ -61,6 +80,9 @@ class VolumeCatalog {
   Volume& insert_volume(const Volume& volume);
 
   std::map<std::string, Volume> volumes_;
+  std::map<VolumeId, Volume> hidden_volumes_;
+  absl::flat_hash_set<std::string> reserved_names_;
+  absl::flat_hash_set<VolumeId> moved_ids_;
   absl::flat_hash_map<VolumeId, const Volume*> volumes_by_id_;
   VolumeId last_volume_id_ = 0;
   uint64_t generation_ = 0;

@@ -49,6 +49,7 @@ WritePath::WritePath(const Dependencies& dependencies)
       store_(dependencies.store),
       cipher_(dependencies.cipher),
       replies_(dependencies.replies),
+      exports_(dependencies.exports),
       admission_timer_(clock_.create_timer([this] { admit_queued_requests(); })),
       expiry_timer_(clock_, pool_.get_settings().session.expiry / kExpiryChecksPerPeriod,
                     [this] { expire_sessions(); }) {
@@ -151,6 +152,7 @@ bool WritePath::try_execute_block_request(const RequestContext& context, ByteSpa
   const auto encrypt_payload = [&](MutableByteSpan ciphertext) {
     cipher_.encrypt_sectors((*volume)->lineage_id(), request.offset, payload, ciphertext);
   };
+  exports_.record_write(request);
   send_reply(context, writer_.append_record(header, encrypt_payload));
   return true;
 }
@@ -161,17 +163,19 @@ void WritePath::execute_command(const RequestContext& context, ByteSpan payload)
     refuse_request(context, {.code = ErrorCode::kInvalidArgument, .message = "malformed Command"});
     return;
   }
-  if (const Status status = AccessControl::check_command(context.credential_id, *host_command);
-      !status) {
+  Status status = AccessControl::check_command(context.credential_id, *host_command);
+  if (status) status = exports_.check_command(*host_command);
+  if (!status) {
     refuse_request(context, status.error());
     return;
   }
   std::string change = describe_access_change(state_, *host_command, context.request.client_id);
   proto::JournalCommand command;
   *command.mutable_host_command() = *host_command;
-  const Status status =
+  status =
       writer_.append_command(make_record_header(context.request, RecordType::kCommand), command);
   if (status && !change.empty()) audit_change(context, std::move(change));
+  if (status) exports_.record_command(*host_command, context.request.client_id);
   send_reply(context, status);
 }
 

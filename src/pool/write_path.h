@@ -3,6 +3,7 @@
 #include "encryption/block_cipher.h"
 #include "io/periodic_timer.h"
 #include "pool/checkpointer.h"
+#include "pool/export_tracker.h"
 #include "pool/fair_queue.h"
 
 namespace pairstore {
@@ -20,6 +21,7 @@ class WritePath {
     Store& store;
     BlockCipher& cipher;
     ReplyQueue& replies;
+    ExportTracker& exports;
   };
 
   explicit WritePath(const Dependencies& dependencies);
@@ -65,6 +67,7 @@ class WritePath {
   Store& store_;
   BlockCipher& cipher_;
   ReplyQueue& replies_;
+  ExportTracker& exports_;
   FairQueue queue_;
   bool is_paused_ = false;
   uint64_t duplicate_count_ = 0;

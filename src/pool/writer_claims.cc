@@ -135,9 +135,7 @@ Status WriterClaims::Claim::check_fence(const Volume& volume, const WriterSessio
   const auto entry = fences.find(writer.host_name);
   if (entry == fences.end()) return {};
   const proto::VolumeAccess::Fence& fence = entry->second;
-  const bool is_fenced_client = writer.first_client_id <= fence.last_client_id() &&
-                                writer.first_client_id != fence.exempt_client_id();
-  if (!is_fenced_client && (is_attaching || fence.is_lifted())) return {};
+  if (!is_fenced_client(fence, writer) && (is_attaching || fence.is_lifted())) return {};
   record_probe("access.fenced_request");
   return make_error(ErrorCode::kReservationConflict,
                     "host '{}' has been fenced from volume '{}'; discard its cached data and "

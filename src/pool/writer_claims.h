@@ -16,6 +16,11 @@ struct WriterSession {
   ClientId first_client_id = 0;  // Differs from client_id once a session of the client has expired.
 };
 
+inline bool is_fenced_client(const proto::VolumeAccess::Fence& fence, const WriterSession& writer) {
+  return writer.first_client_id <= fence.last_client_id() &&
+         writer.first_client_id != fence.exempt_client_id();
+}
+
 // Decides which one host may write each volume that is not shared. A host takes a free claim by
 // attaching or writing, and keeps it until its last session releases it or it is fenced.
 class WriterClaims {

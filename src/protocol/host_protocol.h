@@ -28,6 +28,7 @@ enum class HostOpcode : uint32_t {
   kQuery = 6,          // proto::Query, answered with proto::QueryResult. Needs no session.
   kKeepalive = 7,      // Postpones the expiry of client_id, if it is not 0. Has no HostReply.
   kMapAllocation = 8,  // Answered with proto::AllocationMap.
+  kMoveQuery = 9,      // proto::MoveQuery, answered with proto::MoveQueryResult.
 };
 
 // The body of a kHostRequest frame, followed by the payload.

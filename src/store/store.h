@@ -48,6 +48,13 @@ struct CheckpointBatch {
   ByteSpan metadata;                      // Opaque: the volume catalog and the duplicate table.
 };
 
+// How a volume differs from a base volume before end_block. Both lists are sorted.
+struct VolumeDifference {
+  std::vector<BlockRange> written_ranges;  // Data that the volume does not share with the base.
+  std::vector<BlockRange> zeroed_ranges;   // Holes where the base has data.
+  uint64_t end_block = 0;
+};
+
 struct StoreUsage {
   uint64_t used_bytes = 0;      // Counted against the pool's capacity.
   uint64_t degraded_bytes = 0;  // Data that has less than its full redundancy.
@@ -78,6 +85,10 @@ class Store {
   // Returns the parts of range that hold data, in order, from the same checkpoints as
   // read_blocks().
   virtual Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) = 0;
+
+  // Compares a non-empty prefix of range with base_id, in the last confirmed checkpoint. It reads
+  // no data, and a bounded part of the block map however long the holes are.
+  virtual Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) = 0;
 
   // Makes batch durable and returns the new root, which the caller commits to the mailbox. Until
   // confirm_checkpoint(), the next owner may open either root, and after the previous root it

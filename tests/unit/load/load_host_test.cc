@@ -53,6 +53,9 @@ class MemoryPoolClient final : public PoolClient {
     co_return proto::QueryResult();
   }
   Task<Status> open_session() override { co_return Status(); }
+  Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery) override {
+    co_return proto::MoveQueryResult();
+  }
   Task<Status> close_session(Duration) override { co_return Status(); }
   PoolClientStatistics get_statistics() const override { return {}; }
 

@@ -42,6 +42,9 @@ class ScriptedPoolClient final : public PoolClient {
     co_return Status();
   }
   Task<Status> execute_command(proto::Command) override { co_return Status(); }
+  Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery) override {
+    co_return proto::MoveQueryResult();
+  }
   Task<Status> close_session(Duration) override { co_return Status(); }
   [[nodiscard]] PoolClientStatistics get_statistics() const override { return {}; }
 

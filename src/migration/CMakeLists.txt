@@ -1,0 +1,1 @@
+pairstore_add_library(migration pairstore_client)
