@@ -24,7 +24,7 @@ struct Intent {
   std::string pool;
   Change::Kind kind{};
   std::string request_key;
-  std::string nonce;  // Tells a manager whether the stored intent is its own.
+  std::string nonce;  // Makes each stored intent unique.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Intent, name, pool, kind, request_key, nonce)
 
@@ -71,7 +71,7 @@ Status ChangeExecutor::resolve_abandoned_intents(StoredValues& previous_intents,
   Status first_error;
   for (const auto& [name, intent] : *intents) {
     if (previous_intents[name].value != intent.value) continue;
-    const Status status = complete_intent(intent, std::nullopt, timeout);
+    const Status status = complete_intent(intent.value, std::nullopt, timeout);
     if (first_error) first_error = status;
   }
   previous_intents = std::move(*intents);
@@ -123,7 +123,8 @@ Result<ChangeExecutor::NameState> ChangeExecutor::read_unlocked_state(const std:
     }
     if (SteadyClock::now() < intent_deadline) {
       std::this_thread::sleep_for(kIntentPollInterval);
-    } else if (const Status status = complete_intent(intent, std::nullopt, timeout); !status) {
+    } else if (const Status status = complete_intent(intent.value, std::nullopt, timeout);
+               !status) {
       return forward_error(status);
     }
   }
@@ -157,15 +158,13 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
       nlohmann::json(Intent{change.name, target->pool.get_pool().name, change.kind,
                             state.request_key, generate_random_hex(8)})
           .dump();
-  const Result<bool> is_committed = store_.commit_transaction(
+  Result<bool> is_committed = store_.commit_transaction(
       {.expected_revisions = {{intent_key, 0},
                               {state.request_key, 0},
                               {kMembershipKey, state.membership.revision},
                               {make_key(kVolumePrefix, change.name), state.entry.revision}},
        .writes = {{intent_key, intent}}});
-  const auto stored = is_committed ? store_.read_key(intent_key) : forward_error(is_committed);
-  if (!stored) return forward_error(stored);
-  if (stored->value != intent) return false;
+  if (!is_committed || !*is_committed) return is_committed;
 
   Status status = pools_.execute_command(target->pool, command, timeout);
   if (!status && status.error().is_retryable()) {
@@ -173,7 +172,7 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
     return forward_error(status);
   }
   // The pool's answer stands. If the completion fails, a reconciler repeats it.
-  std::ignore = complete_intent(*stored, status.has_value(), timeout);
+  std::ignore = complete_intent(intent, status.has_value(), timeout);
   if (status || status.error().code == ErrorCode::kStaleRequest) return status.has_value();
   return forward_error(status);
 }
@@ -207,9 +206,9 @@ Result<VolumeFamily> ChangeExecutor::query_target(const Result<PoolLocator>& poo
   return VolumeFamily{*pool, std::move(*family)};
 }
 
-Status ChangeExecutor::complete_intent(const StoredValue& stored_intent,
+Status ChangeExecutor::complete_intent(const std::string& encoded_intent,
                                        std::optional<bool> is_applied, Duration timeout) {
-  const auto intent = nlohmann::json::parse(stored_intent.value).get<Intent>();
+  const auto intent = nlohmann::json::parse(encoded_intent).get<Intent>();
   const Result<PoolLocator> pool = catalog_.find_member_pool(intent.pool);
   if (pool && !is_applied.has_value()) {
     if (Status fenced = catalog_.fence_pool(*pool, timeout); !fenced) return fenced;
@@ -218,7 +217,7 @@ Status ChangeExecutor::complete_intent(const StoredValue& stored_intent,
   if (!target) return forward_error(target);
 
   const std::string intent_key = make_key(kIntentPrefix, intent.name);
-  Transaction completion{.expected_revisions = {{intent_key, stored_intent.revision}},
+  Transaction completion{.expected_values = {{intent_key, encoded_intent}},
                          .writes = {{intent_key, std::nullopt}}};
   auto& entry = completion.writes[make_key(kVolumePrefix, intent.name)];
   if (!target->contents.volumes().empty()) entry = intent.pool;

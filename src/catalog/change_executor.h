@@ -54,7 +54,7 @@ class ChangeExecutor {
   Result<VolumeFamily> query_target(const Result<PoolLocator>& pool, const std::string& name,
                                     Duration timeout);
   // is_applied is the answer to the intent's command. Without one, the pool is fenced first.
-  Status complete_intent(const StoredValue& stored_intent, std::optional<bool> is_applied,
+  Status complete_intent(const std::string& encoded_intent, std::optional<bool> is_applied,
                          Duration timeout);
 
   ClusterFile& cluster_file_;

@@ -86,6 +86,10 @@ class EtcdStore final : public KeyValueStore {
       request["compare"].push_back(
           {{"key", encode_key(key)}, {"target", "MOD"}, {"mod_revision", revision}});
     }
+    for (const auto& [key, value] : transaction.expected_values) {
+      request["compare"].push_back(
+          {{"key", encode_key(key)}, {"target", "VALUE"}, {"value", absl::Base64Escape(value)}});
+    }
     for (const auto& [key, value] : transaction.writes) {
       Json& write =
           request["success"].emplace_back()[value ? "request_put" : "request_delete_range"];

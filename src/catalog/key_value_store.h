@@ -26,6 +26,7 @@ inline constexpr size_t kMaxTransactionSize = 128;
 
 struct Transaction {
   std::map<std::string, Revision> expected_revisions;
+  std::map<std::string, std::string> expected_values;        // Not empty.
   std::map<std::string, std::optional<std::string>> writes;  // nullopt deletes the key.
 };
 
@@ -38,8 +39,8 @@ class KeyValueStore {
   virtual Result<std::vector<StoredValue>> read_keys(const std::vector<std::string>& keys) = 0;
   // The keys of the result lack prefix, which ends with a slash.
   virtual Result<StoredValues> read_prefix(const std::string& prefix) = 0;
-  // Returns false if a revision differs. That includes a change by this very transaction, if it was
-  // sent again after a lost reply.
+  // Returns false if a revision or value differs. That includes a change by this very transaction,
+  // if it was sent again after a lost reply.
   virtual Result<bool> commit_transaction(const Transaction& transaction) = 0;
 
   Result<StoredValue> read_key(const std::string& key) {

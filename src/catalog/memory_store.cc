@@ -29,6 +29,9 @@ class MemoryStore final : public KeyValueStore {
     for (const auto& [key, revision] : transaction.expected_revisions) {
       if (find_value(key).revision != revision) return false;
     }
+    for (const auto& [key, value] : transaction.expected_values) {
+      if (find_value(key).value != value) return false;
+    }
     ++revision_;
     for (const auto& [key, value] : transaction.writes) {
       if (value) {

@@ -1,0 +1,436 @@
+openapi: 3.0.3
+info:
+  title: pairstore manager
+  version: '1'
+  description: >
+    x-role is the lowest role that may call an operation. A request body is a JSON object of at most
+    64 KiB, with a Content-Length and no encoding. The manager closes the connection after each
+    response.
+security:
+  - bearerToken: []
+paths:
+  /v1/health:
+    get:
+      summary: Check that this manager is running
+      x-role: anonymous
+      security: []
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/routes:
+    get:
+      summary: List the routes that this manager serves
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/RouteList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    get:
+      summary: List the volumes of all pools that answer
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/VolumeList'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Create a thin volume
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewVolume'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    get:
+      summary: Show a volume
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Delete a volume and keep its snapshots
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/VolumeDeletion'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/location:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+    get:
+      summary: Tell a host where to find a volume or VOLUME@SNAPSHOT
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Location'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/size:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    put:
+      summary: Grow a volume
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewSize'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/limits:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    patch:
+      summary: Change the given limits of a volume
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Limits'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/clones:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Clone a volume or VOLUME@SNAPSHOT in its pool
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewClone'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/snapshots:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    get:
+      summary: List the snapshots of all pools that answer
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/SnapshotList'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Snapshot volumes of one pool at one point
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SnapshotSet'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/snapshots/restore:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Roll volumes of one pool back to a snapshot
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SnapshotSet'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/snapshots/delete:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Delete snapshots, if all of them exist
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SnapshotSet'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/pairs:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+    get:
+      summary: List the pairs of the cluster file
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/PairList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/pairs/{name}:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+    put:
+      summary: Start placing volumes on a running pair of the cluster file
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Stop using a drained pair
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/catalog/rebuild:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+    post:
+      summary: Correct the catalog from the contents of the pools
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/PairList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/tokens:
+    get:
+      summary: List the named tokens
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/TokenList'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Create a token, whose value only this response contains
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Token'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/CreatedToken'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/tokens/{name}:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+    delete:
+      summary: Revoke a token
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+components:
+  securitySchemes:
+    bearerToken: {type: http, scheme: bearer}
+  parameters:
+    Name: {name: name, in: path, required: true, schema: {type: string}}
+    RequestTimeout:
+      name: Request-Timeout
+      in: header
+      description: How long to wait for each answer of a pool, at most 2m.
+      schema: {type: string, default: 15s}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: For a day, repeating a successful change with the same key has no further effect.
+      schema: {type: string, maxLength: 128}
+  responses:
+    Error:
+      description: >
+        400, 411 or 413 for a malformed request, 401 for an invalid token, 403 for too low a role,
+        404, 409 for a conflict with the current state, and 503 or 504 if a pool or etcd does not
+        answer. After the last two, a change may or may not have been applied.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
+  schemas:
+    Empty: {type: object, additionalProperties: false}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message]
+      properties:
+        code:
+          type: string
+          enum: [invalid_argument, permission_denied, not_found, already_exists, failed_precondition,
+                 read_only, limit_exceeded, no_space, unavailable, timeout, internal]
+        message: {type: string}
+    Route:
+      type: object
+      additionalProperties: false
+      required: [method, path, role]
+      properties:
+        method: {type: string}
+        path: {type: string}
+        role: {type: string, enum: [anonymous, read-only, administrator]}
+    RouteList:
+      type: object
+      additionalProperties: false
+      required: [routes]
+      properties:
+        routes: {type: array, items: {$ref: '#/components/schemas/Route'}}
+    Limits:
+      type: object
+      additionalProperties: false
+      properties:
+        iops: {type: integer, format: int64, minimum: 0, description: '0 is no limit'}
+        bytes_per_second: {type: integer, format: int64, minimum: 0, description: '0 is no limit'}
+        weight: {type: integer, minimum: 1, maximum: 10000}
+    Volume:
+      type: object
+      additionalProperties: false
+      required: [name, size_bytes, used_bytes, pool, home_owner, limits]
+      properties:
+        name: {type: string}
+        size_bytes: {type: integer, format: int64, minimum: 0}
+        used_bytes: {type: integer, format: int64, minimum: 0}
+        pool: {type: string}
+        home_owner: {type: string}
+        limits: {$ref: '#/components/schemas/Limits'}
+    VolumeList:
+      type: object
+      additionalProperties: false
+      required: [volumes, errors]
+      properties:
+        volumes: {type: array, items: {$ref: '#/components/schemas/Volume'}}
+        errors: {type: array, items: {type: string}, description: 'One for each pool that did not answer'}
+    NewVolume:
+      type: object
+      additionalProperties: false
+      required: [name, size_bytes]
+      properties:
+        name: {type: string}
+        size_bytes: {type: integer, format: int64, minimum: 0}
+        controller: {type: string, description: 'A home owner, pair or pool to use'}
+        beside: {type: string, description: 'A volume whose pool to use'}
+    NewSize:
+      type: object
+      additionalProperties: false
+      required: [size_bytes]
+      properties:
+        size_bytes: {type: integer, format: int64, minimum: 0}
+    NewClone:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string}
+    VolumeDeletion:
+      type: object
+      additionalProperties: false
+      required: [remaining_snapshots]
+      properties:
+        remaining_snapshots: {type: array, items: {type: string}}
+    ControllerAddress:
+      type: object
+      additionalProperties: false
+      required: [name, host, port]
+      properties:
+        name: {type: string}
+        host: {type: string}
+        port: {type: integer, description: 'Of the first pool in pair_pools'}
+    Location:
+      type: object
+      additionalProperties: false
+      required: [pool, pair, controllers, pair_pools]
+      properties:
+        pool: {type: string}
+        pair: {type: string}
+        controllers: {type: array, items: {$ref: '#/components/schemas/ControllerAddress'}}
+        pair_pools: {type: array, items: {type: string}}
+    Snapshot:
+      type: object
+      additionalProperties: false
+      required: [volume, name, created, size_bytes, pool]
+      properties:
+        volume: {type: string}
+        name: {type: string}
+        created: {type: string, format: date-time}
+        size_bytes: {type: integer, format: int64, minimum: 0}
+        pool: {type: string}
+    SnapshotList:
+      type: object
+      additionalProperties: false
+      required: [snapshots, errors]
+      properties:
+        snapshots: {type: array, items: {$ref: '#/components/schemas/Snapshot'}}
+        errors: {type: array, items: {type: string}, description: 'One for each pool that did not answer'}
+    SnapshotSet:
+      type: object
+      additionalProperties: false
+      required: [name, volumes]
+      properties:
+        name: {type: string}
+        volumes: {type: array, items: {type: string}}
+    Pair:
+      type: object
+      additionalProperties: false
+      required: [name, state, volume_count]
+      properties:
+        name: {type: string}
+        state: {type: string, enum: [unused, indexing, active, draining]}
+        volume_count: {type: integer, format: int64, minimum: 0}
+    PairList:
+      type: object
+      additionalProperties: false
+      required: [pairs]
+      properties:
+        pairs: {type: array, items: {$ref: '#/components/schemas/Pair'}}
+    Token:
+      type: object
+      additionalProperties: false
+      required: [name, role]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [read-only, administrator]}
+    CreatedToken:
+      type: object
+      additionalProperties: false
+      required: [name, role, token]
+      properties:
+        name: {type: string}
+        role: {type: string, enum: [read-only, administrator]}
+        token: {type: string}
+    TokenList:
+      type: object
+      additionalProperties: false
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: '#/components/schemas/Token'}}

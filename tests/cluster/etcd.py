@@ -1,0 +1,87 @@
+"""Direct access to a test cluster's etcd, and a proxy that can hold one transaction."""
+
+import base64
+import contextlib
+import http.server
+import json
+import threading
+
+from harness.api import get_address, send_http_request
+
+ROOT_PREFIX = "/pairstore/1/"
+
+
+def send_range_request(cluster, method, prefix):
+    keys = {"key": ROOT_PREFIX + prefix, "range_end": ROOT_PREFIX + prefix + "\x7f"}
+    body = json.dumps({name: base64.b64encode(key.encode()).decode() for name, key in keys.items()})
+    address = get_address(cluster, "etcd")
+    status, response = send_http_request(address, "POST", f"/v3/kv/{method}", body.encode(), {})
+    assert status == 200, response
+    return json.loads(response)
+
+
+def read_prefix(cluster, prefix):
+    return {
+        base64.b64decode(entry["key"]).decode().removeprefix(ROOT_PREFIX + prefix):
+            base64.b64decode(entry["value"]).decode()
+        for entry in send_range_request(cluster, "range", prefix).get("kvs", [])
+    }
+
+
+def delete_prefix(cluster, prefix):
+    send_range_request(cluster, "deleterange", prefix)
+
+
+def classify_transaction(body):
+    """Return "intent" or "completion" for a transaction that writes or deletes an intent."""
+    for request in json.loads(body).get("success", []):
+        for kind, step in (("request_put", "intent"), ("request_delete_range", "completion")):
+            if kind in request and b"/intents/" in base64.b64decode(request[kind]["key"]):
+                return step
+    return None
+
+
+class EtcdProxy(http.server.ThreadingHTTPServer):
+    def __init__(self, etcd_address):
+        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        self.etcd_address = etcd_address
+        self.is_holding = threading.Event()
+        self._is_released = threading.Event()
+        self._held_step = None
+        self._should_forward = True
+        threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
+
+    def hold_at(self, step):
+        """Hold the next transaction that reaches step, such as "before intent"."""
+        self.is_holding.clear()
+        self._is_released = threading.Event()
+        self._held_step = step
+
+    def release_transaction(self, should_forward):
+        self._should_forward = should_forward
+        self._is_released.set()
+
+    def pass_step(self, step):
+        if step != self._held_step:
+            return True
+        self._held_step = None
+        self.is_holding.set()
+        self._is_released.wait()
+        return self._should_forward
+
+
+class ProxyHandler(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        kind = classify_transaction(body)
+        if not self.server.pass_step(f"before {kind}"):
+            return
+        status, response = send_http_request(self.server.etcd_address, "POST", self.path, body, {})
+        if not self.server.pass_step(f"after {kind}"):
+            return
+        with contextlib.suppress(ConnectionError):  # The test may have killed the manager.
+            self.send_response_only(status)
+            self.send_header("Content-Length", len(response))
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(response)

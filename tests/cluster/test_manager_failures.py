@@ -1,0 +1,177 @@
+"""Crashed and frozen managers, and lost or emptied etcd members."""
+
+import contextlib
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster.etcd import EtcdProxy, delete_prefix, read_prefix
+from harness.api import get_address
+from harness.ports import reserve_ports
+from harness.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
+from harness.writer import VerifyingWriter
+
+STEPS = ("before intent", "after intent", "before completion", "after completion")
+
+
+@pytest.fixture
+def spare_port():
+    with reserve_ports() as port:
+        yield port
+
+
+def append_node(cluster, table, name, port):
+    with cluster.config_path.open("a") as config_file:
+        config_file.write(f'\n[[{table}]]\nname = "{name}"\naddress = "127.0.0.1:{port}"\n')
+
+
+def start_second_manager(cluster, port):
+    append_node(cluster, "managers", "manager2", port)
+    cluster.run_dev("start", "manager2")
+
+
+@contextlib.contextmanager
+def run_until_step(cluster, step, command):
+    """Run command until the first manager reaches step. Yield the proxy and a future result."""
+    etcd_address = get_address(cluster, "etcd")
+    config_text = cluster.config_path.read_text()
+    with EtcdProxy(etcd_address) as proxy, ThreadPoolExecutor() as executor:
+        # A manager reads the addresses of etcd only when it starts.
+        cluster.run_dev("kill", "manager")
+        cluster.config_path.write_text(
+            config_text.replace(etcd_address, f"127.0.0.1:{proxy.server_port}"))
+        cluster.run_dev("start", "manager")
+        cluster.config_path.write_text(config_text)
+        proxy.hold_at(step)
+        result = executor.submit(cluster.run, *command.split(), expected_status=None)
+        try:
+            assert proxy.is_holding.wait(DEFAULT_TIMEOUT_SECONDS)
+            yield proxy, result
+        finally:
+            proxy.release_transaction(should_forward=False)
+            proxy.shutdown()
+
+
+def check_catalog(cluster):
+    """Check that the catalog matches the pools, and return the names in the pools."""
+    wait_until(lambda: not read_prefix(cluster, "intents/"), "every intent is resolved")
+    volumes = cluster.run_json("volume", "list")["volumes"]
+    snapshots = cluster.run_json("snapshot", "list")["snapshots"]
+    locations = [(volume["name"], volume["pool"]) for volume in volumes]
+    locations += [(snapshot["volume"], snapshot["pool"]) for snapshot in snapshots]
+    assert set(read_prefix(cluster, "volumes/").items()) == set(locations)
+    return [volume["name"] for volume in volumes] + [
+        f"{snapshot['volume']}@{snapshot['name']}" for snapshot in snapshots]
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_command_fails_over_when_its_manager_crashes(cluster, spare_port, step):
+    start_second_manager(cluster, spare_port)
+    for command, expected_names in [
+        ("volume create db --size 1M", ["db"]),
+        ("volume resize db --size 2M", ["db"]),
+        ("snapshot create db@first", ["db", "db@first"]),
+        ("volume clone copy --from db@first", ["copy", "db", "db@first"]),
+        ("volume delete db", ["copy", "db@first"]),
+        ("snapshot delete db@first", ["copy"]),
+    ]:
+        with run_until_step(cluster, step, command) as (_, result):
+            cluster.run_dev("kill", "manager")
+            assert result.result().returncode == 0, result.result().stderr
+        assert check_catalog(cluster) == expected_names
+    assert cluster.run_json("volume", "show", "copy")["size_bytes"] == 2 << 20
+
+
+@pytest.mark.parametrize("step", STEPS)
+def test_reconciler_resolves_the_intent_of_a_crashed_manager(cluster, step):
+    with run_until_step(cluster, step, "volume create db --size 1M") as (_, result):
+        cluster.run_dev("kill", "manager")
+        assert "no manager answered" in result.result().stderr
+    cluster.run_dev("start", "manager")
+    assert check_catalog(cluster) == (["db"] if "completion" in step else [])
+
+
+@pytest.mark.parametrize("empties_etcd", [False, True])
+def test_late_command_of_a_frozen_manager_creates_no_duplicate(cluster, spare_port, empties_etcd):
+    start_second_manager(cluster, spare_port)
+    command = "volume create db --size 1M --controller pair0-a"
+    with run_until_step(cluster, "after intent", command) as (proxy, result):
+        cluster.run_dev("pause", "manager")
+        proxy.release_transaction(should_forward=True)
+        if empties_etcd:
+            delete_prefix(cluster, "")
+        cluster.create_volume("db", controller="pair0-b")
+        cluster.run_dev("kill", "pair0-a")  # The fence must survive a takeover.
+        cluster.run_dev("resume", "manager")
+        assert "already exists in pool pair0-b-pool0" in result.result().stderr
+        assert check_catalog(cluster) == ["db"]
+
+
+def test_one_of_concurrent_creations_succeeds(cluster):
+    def create_volume(controller):
+        arguments = ("volume", "create", "db", "--size", "1M", "--controller", controller)
+        return cluster.run(*arguments, expected_status=None).returncode
+
+    with ThreadPoolExecutor(8) as executor:
+        assert sorted(executor.map(create_volume, ["pair0-a", "pair0-b"] * 4)) == [0] + [1] * 7
+    assert check_catalog(cluster) == ["db"]
+
+
+def test_catalog_is_rebuilt_from_the_pools(cluster):
+    cluster.create_volume("db")
+    cluster.run("snapshot", "create", cluster.create_volume("old", controller="pair0-b") + "@last")
+    cluster.run("volume", "delete", "old")
+    entries = read_prefix(cluster, "volumes/")
+    assert sorted(entries) == ["db", "old"]
+
+    delete_prefix(cluster, "")
+    duplicate = ("volume", "create", "db", "--size", "1M", "--controller", "pair0-b")
+    assert "already exists" in cluster.run(*duplicate, expected_status=1).stderr
+    delete_prefix(cluster, "")
+    wait_until(lambda: read_prefix(cluster, "volumes/") == entries, "the catalog is rebuilt")
+    delete_prefix(cluster, "volumes/")
+    cluster.run("catalog", "rebuild")
+    assert read_prefix(cluster, "volumes/") == entries
+
+
+def test_manager_fails_over_between_etcd_members(cluster, spare_port):
+    cluster.create_volume("first")
+    cluster.run_dev("kill", "manager", "etcd")
+    shutil.rmtree(cluster.directory / "etcd")
+    append_node(cluster, "etcd", "etcd2", spare_port)
+    append_node(cluster, "etcd", "etcd3", spare_port + 2)
+    cluster.run_dev("start", "etcd", "etcd2", "etcd3", "manager")
+    cluster.run_dev("pause", "etcd")
+    cluster.create_volume("second")
+    cluster.run_dev("resume", "etcd")
+    cluster.run_dev("kill", "etcd2")
+    cluster.create_volume("third")
+    assert check_catalog(cluster) == ["first", "second", "third"]
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_hosts_and_failover_need_neither_manager_nor_etcd(cluster, start_gateway, fault):
+    cluster.create_volume("db")
+    cluster.run_dev(fault, "manager", "etcd")
+    result = cluster.run("volume", "list", "--timeout", "100ms", expected_status=1)
+    assert "no manager answered" in result.stderr
+    writer = VerifyingWriter(start_gateway("db").connect("db"))
+    writer.start_load()
+    for command in ("takeover pair0-a", "giveback pair0-a", "status", "disk list"):
+        cluster.run(*command.split())
+        writer.wait_for_progress()
+    writer.verify_contents()
+
+
+def test_cluster_file_without_managers_is_usable(cluster):
+    cluster.run_dev("kill", "manager", "etcd")
+    tables = cluster.config_path.read_text().split("\n\n")
+    cluster.config_path.write_text("\n\n".join(
+        table for table in tables if not table.startswith(("[[managers]]", "[[etcd]]"))))
+    cluster.run("snapshot", "create", cluster.create_volume("db") + "@first")
+    cluster.run(*"volume create db --size 1M --controller pair0-b".split(), expected_status=1)
+    cluster.run("volume", "clone", "copy", "--from", "db@first")
+    cluster.run("volume", "delete", "db")
+    assert [volume["name"] for volume in cluster.run_json("volume", "list")["volumes"]] == ["copy"]
+    assert "needs a manager" in cluster.run("token", "list", expected_status=1).stderr

@@ -1,0 +1,105 @@
+"""Placement, limits, growth and rolling restart."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+
+import pytest
+
+from harness.bench_process import BenchProcess
+from harness.cluster import CONTROLLERS, REPOSITORY_ROOT, Cluster
+from harness.gateway import Gateway
+from harness.waiting import wait_until
+from harness.writer import MEBIBYTE, VerifyingWriter
+
+
+def create_placed_volume(cluster, name, size="64M"):
+    return cluster.run_json("volume", "create", name, "--size", size)["home_owner"]
+
+
+def measure_writes(handle, write_count, length):
+    start_time = time.monotonic()
+    for _ in range(write_count):
+        handle.pwrite(b"x" * length, 0)
+    return time.monotonic() - start_time
+
+
+def test_limits_are_enforced_across_a_takeover(cluster, start_gateway):
+    handle = start_gateway(cluster.create_volume("db")).connect("db")
+    cluster.run("volume", "limit", "db", "--iops", 20, "--weight", 300)
+    assert "20 IOPS, weight 300" in cluster.run("volume", "show", "db").stdout
+    cluster.run_dev("kill", "pair0-a")
+    assert measure_writes(handle, 60, 4096) > 1.5
+    volume = cluster.run_json("volume", "limit", "db", "--iops", 0, "--bandwidth", "2M")
+    assert volume["limits"] == {"iops": 0, "bytes_per_second": 2 * MEBIBYTE, "weight": 300}
+    assert measure_writes(handle, 24, MEBIBYTE // 4) > 1.5
+    cluster.run("volume", "limit", "db", "--weight", 0, expected_status=1)
+    cluster.run("volume", "limit", "db", "--iops", "many", expected_status=2)
+
+
+def test_host_with_an_old_cluster_file_uses_an_added_pair(cluster, tmp_path):
+    host_view = Cluster(tmp_path / "host")
+    host_view.directory.mkdir()
+    for name in ("cluster.toml", "secret"):
+        shutil.copy(cluster.directory / name, host_view.directory)
+    assert {create_placed_volume(cluster, name) for name in ("a", "b")} == set(CONTROLLERS)
+    manager_id = cluster.get_process_id("manager")
+    cluster.run_dev("add-pair")
+    assert {create_placed_volume(cluster, name) for name in ("c", "d")} == {"pair1-a", "pair1-b"}
+    assert cluster.get_process_id("manager") == manager_id
+
+    cluster.run_dev("kill", *CONTROLLERS)
+    cluster.create_volume("e", controller="pair1-a")
+    with Gateway(host_view, ["c"]) as gateway:
+        VerifyingWriter(gateway.connect("c")).write_batch()
+    assert "pair9" in cluster.run("pair", "add", "pair9", expected_status=1).stderr
+
+
+@pytest.mark.cluster_settings({"placement.survivor_writes_per_second": 50})
+def test_overloaded_pair_is_reported_and_gets_no_volumes(cluster):
+    cluster.run_dev("add-pair")
+    with BenchProcess(cluster, cluster.create_volume("hot", "1M"), rate=500, duration="1h"):
+        wait_until(lambda: "Could not carry a takeover" in cluster.run("status").stdout)
+        cluster.run("catalog", "rebuild")  # Also measures the load.
+        owners = {create_placed_volume(cluster, f"new{index}", "1T") for index in range(6)}
+    assert owners == {"pair1-a", "pair1-b"}
+
+
+def test_rolling_restart_runs_a_new_binary_under_load(unstarted_cluster, start_gateway):
+    cluster = unstarted_cluster
+    original_binary, cluster.binary = cluster.binary, cluster.directory / "bin" / "pairstore"
+    cluster.binary.parent.mkdir()
+    shutil.copy(original_binary, cluster.binary)
+    cluster.start("--pairs", 2)
+    writer = VerifyingWriter(start_gateway(cluster.create_volume("db")).connect("db"))
+    writer.start_load()
+    cluster.binary.unlink()
+    shutil.copy(original_binary, cluster.binary)
+
+    def list_upgraded_controllers():
+        return [name for name in (*CONTROLLERS, "pair1-a", "pair1-b")
+                if os.path.samefile(f"/proc/{cluster.get_process_id(name)}/exe", cluster.binary)]
+
+    cluster.run_dev("kill", "pair1-b-watchdog")
+    assert "--from pair1" in cluster.run("rolling-restart", expected_status=1).stderr
+    assert list_upgraded_controllers() == list(CONTROLLERS)
+    cluster.run_dev("start", "pair1-b-watchdog")
+    wait_until(lambda: cluster.get_node("pair1-b")["watchdog"] == "up")
+    cluster.run("rolling-restart", "--from", "pair1")
+    assert len(list_upgraded_controllers()) == 4
+    assert all(pool["current_owner"] == pool["home_owner"] for pool in cluster.get_pools())
+    writer.verify_contents()
+
+
+def test_small_scale_run_survives_a_crash_in_every_pair(tmp_path, base_port):
+    options = {"pairs": 3, "volumes": 150, "hosts": 36, "rate": 600, "seconds": 2,
+               "journal-size": "16M", "directory": tmp_path, "base-port": base_port}
+    command = [sys.executable, REPOSITORY_ROOT / "bench" / "scale.py"]
+    command += [f"--{name}={value}" for name, value in options.items()]
+    figures = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+    assert figures["listed_volume_count"] == 150
+    assert figures["fewest_volumes_per_pool"] > 0
+    assert (figures["error_count"], figures["mismatch_count"]) == (0, 0)
