@@ -2,7 +2,10 @@
 
 import json
 import subprocess
+import tempfile
+import time
 from pathlib import Path
+from typing import Sequence
 
 from harness.cluster import BUILD_DIRECTORY, CONTROLLERS, JsonObject
 from harness.waiting import wait_until
@@ -13,6 +16,7 @@ PEAK_LOAD = {"rate": 120_000, "read_fraction": 0.5, "block_size": "8K", "hosts":
              "volumes_per_pool": 4, "skewed": True, "burst_factor": 2}
 DATABASE_LOAD = {"rate": 10_000, "read_fraction": 0.5, "block_size": "8K", "skewed": True}
 IMAGING_LOAD = {"block_size": "1M", "sequential": True, "hosts": 4, "queue_depth": 8}
+NBD_JOB_COUNT = 4
 FIO_RANDOM_WRITES = ["--ioengine=nbd", "--rw=randwrite", "--bs=4k", "--iodepth=32",
                      "--norandommap", "--randrepeat=0"]
 
@@ -75,30 +79,52 @@ def make_survivor_scenario(scenario: Scenario) -> Scenario:
     return measure_survivor
 
 
-def measure_nbdkit_rate(testbed: Testbed, socket_path: Path) -> float:
-    server = subprocess.Popen(
-        ["nbdkit", "--exit-with-parent", "--unix", socket_path, "memory", testbed.volume_size])
-    testbed.cleanup.enter_context(server)
-    testbed.cleanup.callback(server.terminate)
-    wait_until(socket_path.exists, "nbdkit listens")
-    job = ["--name=nbdkit", "--numjobs=4", f"--uri=nbd+unix:///?socket={socket_path}"]
-    return float(run_fio_writes(testbed, *FIO_RANDOM_WRITES, *job)["iops"])
-
-
-def measure_nbd(testbed: Testbed) -> Figures:
-    from harness.gateway import Gateway  # Only this scenario needs python3-libnbd.
+def start_nbd_servers(testbed: Testbed, controllers: Sequence[str]) -> tuple[list[str], str]:
+    """Return the URIs of a new volume on each of controllers, and the URI of `nbdkit memory`."""
+    from harness.gateway import Gateway  # Only these scenarios need python3-libnbd.
 
     volumes = [testbed.cluster.create_volume(f"on-{controller}", testbed.volume_size, controller)
-               for controller in CONTROLLERS]
-    with Gateway(testbed.cluster, volumes) as gateway:
-        nbdkit_rate = measure_nbdkit_rate(testbed, gateway.socket_path.with_name("nbdkit.sock"))
-        jobs = [option for volume in volumes for option in
-                (f"--name={volume}", "--numjobs=2", f"--uri={gateway.get_uri(volume)}")]
-        rate = run_fio_writes(testbed, *FIO_RANDOM_WRITES, *jobs)["iops"]
+               for controller in controllers]
     for volume in volumes:
-        testbed.cluster.run("volume", "delete", volume)
+        testbed.cleanup.callback(testbed.cluster.run, "volume", "delete", volume)
+    gateway = testbed.cleanup.enter_context(Gateway(testbed.cluster, volumes))
+    socket_path = gateway.socket_path.with_name("nbdkit.sock")
+    nbdkit = testbed.cleanup.enter_context(subprocess.Popen(
+        ["nbdkit", "--exit-with-parent", "--unix", socket_path, "memory", testbed.volume_size]))
+    testbed.cleanup.callback(nbdkit.terminate)
+    wait_until(socket_path.exists, "nbdkit listens")
+    return [gateway.get_uri(volume) for volume in volumes], f"nbd+unix:///?socket={socket_path}"
+
+
+def measure_nbd(testbed: Testbed, controllers: Sequence[str] = CONTROLLERS) -> Figures:
+    def measure_rate(*uris: str) -> float:
+        jobs = [option for uri in uris for option in
+                ("--name=job", f"--numjobs={NBD_JOB_COUNT // len(uris)}", f"--uri={uri}")]
+        return float(run_fio_writes(testbed, *FIO_RANDOM_WRITES, *jobs)["iops"])
+
+    volume_uris, nbdkit_uri = start_nbd_servers(testbed, controllers)
+    nbdkit_rate, rate = measure_rate(nbdkit_uri), measure_rate(*volume_uris)
     return {"4 KiB writes/s": rate, "nbdkit memory writes/s": nbdkit_rate,
             "pairstore / nbdkit": rate / nbdkit_rate}
+
+
+def measure_nbdcopy(testbed: Testbed) -> Figures:
+    def measure_mib_per_second(source: str, destination: str) -> float:
+        start_time, copy_count = time.monotonic(), 0
+        while (elapsed_seconds := time.monotonic() - start_time) < testbed.duration_seconds:
+            subprocess.run(["nbdcopy", source, destination], check=True)
+            copy_count += 1
+        return copy_count * Path(image.name).stat().st_size / 2**20 / elapsed_seconds
+
+    (volume_uri,), nbdkit_uri = start_nbd_servers(testbed, CONTROLLERS[:1])
+    image = testbed.cleanup.enter_context(
+        tempfile.NamedTemporaryFile(dir=testbed.cluster.directory))
+    subprocess.run(["head", "-c", testbed.volume_size, "/dev/urandom"], stdout=image, check=True)
+    figures = {}
+    for prefix, uri in (("nbdkit memory ", nbdkit_uri), ("", volume_uri)):
+        figures[f"{prefix}writes (MiB/s)"] = measure_mib_per_second(image.name, uri)
+        figures[f"{prefix}reads (MiB/s)"] = measure_mib_per_second(uri, "null:")
+    return figures
 
 
 def measure_database_beside_imaging(testbed: Testbed) -> Figures:
@@ -126,6 +152,8 @@ SPEED_SCENARIOS: dict[str, Scenario] = {
     "saturation": measure_saturation,
     "depth-1": measure_depth_one,
     "nbd": measure_nbd,
+    "nbd-one-volume": lambda testbed: measure_nbd(testbed, CONTROLLERS[:1]),
+    "nbdcopy": measure_nbdcopy,
     "peak": measure_peak,
     "survivor-peak": make_survivor_scenario(measure_peak),
     "survivor-saturation": make_survivor_scenario(measure_saturation),
