@@ -39,11 +39,7 @@ class PoolMover {
     while (true) {
       const PoolView view = co_await fetch_pool_view(runtime_, pool, kDefaultStatusTimeout);
       if (view.get_server_index() == destination_index_) {
-        if (is_takeover) {
-          const Status status = co_await drop_unresponsive_mirror(view);
-          if (!status) co_return forward_error(status);
-        }
-        co_return fmt::format("{} is online on {}{}", name, destination, loss_report);
+        co_return co_await finish_move(view, is_takeover, loss_report);
       }
       if (is_takeover && loss_report.empty() && is_blocked_on_destination(view)) {
         co_return fmt::format("{} is unchanged and offline: {}", name, view.get_offline_reason());
@@ -86,19 +82,23 @@ class PoolMover {
                                           options_.timeout);
   }
 
-  Task<Status> drop_unresponsive_mirror(const PoolView& view) {
-    if (view.replies[1 - destination_index_] ||
-        view.record.mirror_state() == proto::MIRROR_STATE_STALE) {
-      co_return Status();
+  Task<Result<std::string>> finish_move(const PoolView& view, bool is_takeover,
+                                        const std::string& loss_report) {
+    const std::string& name = view.pool.get_pool().name;
+    const size_t source_index = 1 - destination_index_;
+    if (is_takeover && !view.replies[source_index] &&
+        view.record.mirror_state() != proto::MIRROR_STATE_STALE) {
+      proto::AdminRequest request;
+      request.mutable_drop_mirror();
+      const auto reply = co_await send_admin_request(runtime_, view.pool, destination_index_,
+                                                     request, options_.timeout);
+      if (!reply) {
+        co_return make_error(reply.error().code, "{} may still wait for its mirror on {}: {}", name,
+                             view.get_controller_name(source_index), reply.error().message);
+      }
     }
-    proto::AdminRequest request;
-    request.mutable_drop_mirror();
-    const auto reply = co_await send_admin_request(runtime_, view.pool, destination_index_, request,
-                                                   options_.timeout);
-    if (reply) co_return Status();
-    co_return make_error(reply.error().code, "{} may still wait for its mirror on {}: {}",
-                         view.pool.get_pool().name,
-                         view.get_controller_name(1 - destination_index_), reply.error().message);
+    co_return fmt::format("{} is online on {}{}", name,
+                          view.get_controller_name(destination_index_), loss_report);
   }
 
   bool is_owned_by_destination(const PoolView& view) const {

@@ -69,18 +69,33 @@ def test_killed_gateway_restarts_on_its_socket(gateway: Gateway, cluster: Cluste
         assert successor.connect(VOLUME).pread(512, 0) == NEW_SECTOR
 
 
-def test_successor_fences_a_frozen_gateway(gateway: Gateway, cluster: Cluster) -> None:
+@pytest.mark.parametrize("added_volumes", [[], ["added"]], ids=["same-thread", "other-thread"])
+def test_successor_fences_a_frozen_gateway(
+    gateway: Gateway, cluster: Cluster, added_volumes: list[str]
+) -> None:
+    volumes = [*map(cluster.create_volume, added_volumes), VOLUME]
     old_handle = gateway.connect(VOLUME)
     old_handle.pwrite(OLD_SECTOR, 0)
     gateway.process.send_signal(signal.SIGSTOP)
     gateway.socket_path.unlink()
-    with Gateway(cluster, [VOLUME], socket_path=gateway.socket_path) as successor:
+    with Gateway(cluster, volumes, socket_path=gateway.socket_path) as successor:
         new_handle = successor.connect(VOLUME)
         new_handle.pwrite(NEW_SECTOR, 0)
         gateway.process.send_signal(signal.SIGCONT)
         with pytest.raises(nbd.Error, match="EIO"):
             old_handle.pwrite(OLD_SECTOR, 0)
         assert new_handle.pread(512, 0) == NEW_SECTOR
+
+
+def test_volumes_that_share_a_thread_keep_their_own_data(cluster: Cluster) -> None:
+    volumes = [cluster.create_volume(f"volume{index}", "1M", CONTROLLERS[index % 3 % 2])
+               for index in range(10)]
+    with Gateway(cluster, volumes) as gateway:
+        for volume in volumes:
+            gateway.connect(volume).pwrite(volume.encode().ljust(512), 0)
+    for volume in volumes:
+        with Gateway(cluster, [volume]) as gateway:
+            assert gateway.connect(volume).pread(512, 0).strip() == volume.encode()
 
 
 def encode_write(sector: bytes) -> bytes:

@@ -117,5 +117,17 @@ TEST_F(TransmissionTest, ShutdownAnswersSubmittedRequestsAndAdmitsNoMore) {
   EXPECT_FALSE(shutdown.is_running());
 }
 
+TEST_F(TransmissionTest, NoSuccessorCanListenWhileRequestsAreDraining) {
+  open_export().send_request(kWrite, 512);
+  ASSERT_EQ(count_pool_requests(), 1);
+  const auto shutdown = server_->shut_down(1min);
+  const RawClient& late_client = open_connection();
+  deliver_messages();
+  EXPECT_TRUE(late_client.is_closed);
+  ScriptedPoolClient successor_pool;
+  EXPECT_FALSE(start_nbd_server(runtime_, address_, {{"first", kVolumeId, &successor_pool}}));
+  EXPECT_FALSE(successor_pool.has_session);
+}
+
 }  // namespace
 }  // namespace pairstore::nbd
