@@ -8,6 +8,7 @@ namespace pairstore {
 namespace {
 
 constexpr Duration kWriteRetryDelay = std::chrono::milliseconds(2);
+constexpr Duration kBlockedRetryDelay = std::chrono::seconds(1);
 // Freeing this many blocks takes about as long as writing one.
 constexpr uint64_t kFreedBlocksPerBatchBlock = 32;
 constexpr uint64_t kMinBatchBlocks = 8;
@@ -61,6 +62,19 @@ Task<Result<VolumeDifference>> LogStore::compare_volumes(BlockRange range, Volum
 
 Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batch) {
   PAIRSTORE_CHECK(!unconfirmed_);
+  while (true) {
+    Result<std::string> root = co_await try_write_checkpoint(batch);
+    if (root) co_return root;
+    // The partner would fail in the same way, and reads can go on until disks return or are added.
+    record_probe("store.checkpoint_blocked");
+    environment_.logger.log_error(
+        "writes wait until a checkpoint succeeds: {}; see 'pairstore disk list'",
+        root.error().message);
+    co_await sleep_for(environment_.runtime, kBlockedRetryDelay);
+  }
+}
+
+Task<Result<std::string>> LogStore::try_write_checkpoint(const CheckpointBatch& batch) {
   uint64_t max_free_blocks = 0;
   int reclaims_without_gain = 0;
   bool has_run_out_of_space = false;
@@ -193,10 +207,11 @@ void LogStore::commit_transaction() {
 }
 
 void LogStore::set_confirmed(Checkpoint checkpoint) {
-  confirmed_.reset(new Checkpoint(std::move(checkpoint)), [this](const Checkpoint* unused) {
-    delete unused;
-    release_condition_.notify_all();
-  });
+  confirmed_ = std::shared_ptr<const Checkpoint>(new Checkpoint(std::move(checkpoint)),
+                                                 [this](const Checkpoint* unused) {
+                                                   delete unused;
+                                                   release_condition_.notify_all();
+                                                 });
 }
 
 Task<> LogStore::release_checkpoint(std::weak_ptr<const Checkpoint> previous,

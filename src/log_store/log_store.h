@@ -41,6 +41,8 @@ class LogStore final : public Store {
  private:
   [[nodiscard]] uint64_t get_max_batch_blocks() const;
   [[nodiscard]] SpaceDemand get_space_demand(const CheckpointBatch& batch) const;
+  // Retries failed disk writes and reclaims space. Fails if space or a tree page is still missing.
+  Task<Result<std::string>> try_write_checkpoint(const CheckpointBatch& batch);
   // Waits for the release of the previous checkpoint, and for enough disks.
   Task<> wait_until_writable();
   // Commits a transaction that only collects garbage. Returns estimate_free_blocks().

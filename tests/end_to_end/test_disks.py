@@ -108,7 +108,8 @@ def test_disk_that_is_removed_while_in_service_is_left_out(cluster, pool):
     cluster.run("disk", "fail", disk)
     cluster.run("disk", "replace", disk)
     pool.wait_for_full_redundancy()
-    assert pool.get_disk(disk)["used_bytes"] > 0
+    # Stripes that left the disk out have all their parity, and are widened afterwards.
+    wait_until(lambda: pool.get_disk(disk)["used_bytes"] > 0, f"{disk} holds data")
 
 
 def test_every_shelf_is_replaced_by_an_empty_one_in_turn(cluster, pool, workload):

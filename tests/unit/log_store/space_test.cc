@@ -54,16 +54,20 @@ TEST_F(LogStoreSpaceTest, BatchLargerThanTheReserveReclaimsSpaceFirst) {
   expect_consistent_store();
 }
 
-TEST_F(LogStoreSpaceTest, BatchLargerThanTheDisksFailsAndChangesNothing) {
+TEST_F(LogStoreSpaceTest, BatchLargerThanTheDisksWaitsWhileReadsContinue) {
   write_blocks(list_blocks(kFullRange));
   const MemoryDiskArray::Block block = make_test_block(1);
   CheckpointBatch batch;
   for (uint64_t index = 0; index < 2 * kCapacityBlocks; ++index) {
     batch.writes.push_back({2, index, block.data()});
   }
-  const Result<std::string> root = bed_.run_task(store_->write_checkpoint(batch));
-  ASSERT_FALSE(root);
-  EXPECT_EQ(root.error().code, ErrorCode::kNoSpace);
+  Task<Result<std::string>> checkpoint = store_->write_checkpoint(batch);
+  bed_.run_for(std::chrono::seconds(5));
+  expect_model_contents();
+  ASSERT_TRUE(checkpoint.is_running());
+
+  checkpoint = {};
+  reopen_store();
   overwrite_randomly(kFullRange, 100);
   expect_consistent_store();
 }
