@@ -1,6 +1,5 @@
 #include "gateway/gateway.h"
 
-#include <malloc.h>
 #include <sys/prctl.h>
 #include <sys/utsname.h>
 
@@ -35,14 +34,6 @@ Result<std::string> make_instance_name(const std::string& socket_path) {
   return fmt::format("nbd:{}:{}:{}", system.nodename, machine_id, path.string());
 }
 
-// By default glibc returns large request buffers to the kernel, and each reuse faults them in again.
-void retain_freed_buffers() {
-  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
-  mallopt(M_MMAP_THRESHOLD, 32 * kMiB);
-  mallopt(M_TRIM_THRESHOLD, 64 * kMiB);
-  // NOLINTEND(concurrency-mt-unsafe)
-}
-
 void wait_for_stop_signal() {
   while (wait_for_signal() != SignalRequest::kStop) {
   }
@@ -53,7 +44,6 @@ Status serve_volumes(std::span<const VolumeDescription> volumes, const std::stri
                      const std::function<Status()>& wait_for_stop) {
   const auto instance_name = make_instance_name(socket_path);
   if (!instance_name) return forward_error(instance_name);
-  retain_freed_buffers();
   const ProcessEnvironment environment;
   const auto runtime = UringRuntime::create();
   if (!runtime) return forward_error(runtime);

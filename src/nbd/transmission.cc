@@ -10,8 +10,11 @@ namespace {
 
 // Charged for each request besides its buffer, which bounds the number of requests without data.
 constexpr uint64_t kRequestOverhead = 512;
-// One to pause a stream that has input, one to report its close, and two spare.
-constexpr int kDisconnectDetectionIterations = 4;
+// A closed stream needs two events: one to pause it and one to report the close. An iteration
+// handles 128 events, so each takes up to 16 iterations with 2,048 connections. The rest is spare.
+constexpr int kDisconnectDetectionIterations = 40;
+// A timer with this delay runs only after the sockets have been polled. A yield may resume earlier.
+constexpr Duration kIterationDelay = std::chrono::microseconds(1);
 
 size_t get_buffer_size(const RequestHeader& header) {
   const Command command = header.command.get();
@@ -79,7 +82,7 @@ void Transmission::handle_close(const Error& /*error*/) {
 Task<> Transmission::detect_earlier_disconnects() {
   admission_.block_export(negotiated_.export_index);
   for (int count = 0; count < kDisconnectDetectionIterations; ++count) {
-    co_await yield_to_event_loop(clock_);
+    co_await sleep_for(clock_, kIterationDelay);
   }
   admission_.unblock_export(negotiated_.export_index);
 }
