@@ -112,6 +112,8 @@ void Target::send_reply(const RequestContext& context, const Result<ByteSpan>& r
 }
 
 void Target::handle_command(Queue& queue, const Command& command, ByteSpan data) {
+  publish_state();  // So that a revocation applies to this command.
+  if (queue.connection->is_closed()) return;
   if (queue.is_attached && !is_authentication_command(command)) {
     Association& association = *queue.association;
     const bool was_enabled = association.is_enabled();

@@ -1,0 +1,1 @@
+pairstore_add_test(nvme pairstore_simulated_cluster)
