@@ -5,7 +5,7 @@
 namespace pairstore::simulation {
 
 bool DamageBudget::try_damage_journal(size_t controller_index) {
-  if (profile_->fault_mode != FaultMode::kDisaster && journals_.contains(1 - controller_index)) {
+  if (fault_mode_ != FaultMode::kDisaster && journals_.contains(1 - controller_index)) {
     return false;
   }
   journals_.insert(controller_index);
@@ -14,8 +14,7 @@ bool DamageBudget::try_damage_journal(size_t controller_index) {
 
 bool DamageBudget::try_damage_shelf(size_t shelf_index) {
   DiskSet disks;
-  for (size_t slot_index = 0; slot_index < profile_->get_pool().data_disks_per_shelf;
-       ++slot_index) {
+  for (size_t slot_index = 0; slot_index < pool_.data_disks_per_shelf; ++slot_index) {
     disks.emplace(shelf_index, slot_index);
   }
   if (shelf_index_.value_or(shelf_index) != shelf_index || !try_damage_data_disks(disks)) {
@@ -32,7 +31,7 @@ bool DamageBudget::try_damage_data_disk(size_t shelf_index, size_t slot_index) {
 bool DamageBudget::try_damage_data_disks(DiskSet disks) {
   disks.insert(data_disks_.begin(), data_disks_.end());
   const bool is_one_shelf = disks.begin()->first == disks.rbegin()->first;
-  const size_t parity_count = stripes::choose_geometry(profile_->get_pool()).columns_per_shelf;
+  const size_t parity_count = stripes::choose_geometry(pool_).columns_per_shelf;
   if (!is_one_shelf && disks.size() > parity_count) return false;
   data_disks_ = std::move(disks);
   return true;

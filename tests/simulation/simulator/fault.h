@@ -10,7 +10,8 @@ namespace pairstore::simulation {
 // returns whether the promises cover that further loss, and records it if they do.
 class DamageBudget {
  public:
-  explicit DamageBudget(const Profile& profile) : profile_(&profile) {}
+  explicit DamageBudget(const Profile& profile)
+      : fault_mode_(profile.fault_mode), pool_(profile.get_pool()) {}
 
   bool try_damage_journal(size_t controller_index);
   bool try_damage_shelf(size_t shelf_index);
@@ -25,7 +26,8 @@ class DamageBudget {
 
   bool try_damage_data_disks(DiskSet disks);
 
-  const Profile* profile_;
+  FaultMode fault_mode_;
+  PoolConfig pool_;
   std::set<size_t> journals_;
   std::optional<size_t> shelf_index_;
   DiskSet data_disks_;

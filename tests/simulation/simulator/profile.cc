@@ -64,7 +64,10 @@ Profile generate_profile(uint64_t seed) {
   profile.queue_depth = random.draw_between(1, 3);
   profile.max_idle_time = random.choose_value({1000ms, 3000ms});
   profile.large_request_probability = random.choose_value({0.0, 0.0, 0.01, 0.05});
+  profile.has_read_only_host = random.draw_bool();
   profile.may_fill_pool = random.draw_bool(0.1);
+  // Enough data to fill the journal and to need garbage collection. Such runs are slow.
+  if (random.draw_bool(profile.may_fill_pool ? 0.1 : 0.02)) profile.large_request_probability = 0.4;
   randomize_hardware(random, profile);
 
   profile.cluster.seed = random.draw_bits();

@@ -23,6 +23,8 @@ struct Profile {
   size_t queue_depth = 2;  // Per host.
   Duration max_idle_time = std::chrono::milliseconds(500);
   double large_request_probability = 0;
+  // A host without writes keeps reading from an owner that can no longer commit.
+  bool has_read_only_host = false;
   bool may_fill_pool = false;
   bool may_expire_sessions = false;
 

@@ -30,7 +30,8 @@ void SharedVolumeHost::restart_client() {
 Task<> SharedVolumeHost::send_request() {
   Random& random = get_context().random;
   const SectorRange range = draw_range();
-  if (random.draw_bool(0.45)) return send_read(range);
+  const bool is_read_only = host_index_ == 0 && get_context().profile.has_read_only_host;
+  if (is_read_only || random.draw_bool(0.45)) return send_read(range);
   return send_write(range, random.draw_bool(0.1) ? 0 : ++volumes_.last_value);
 }
 

@@ -3,7 +3,6 @@
 #include "admin/disk_operations.h"
 #include "admin/pool_check.h"
 #include "simulation/simulator/stored_records.h"
-#include "simulation/simulator/trace.h"
 
 namespace pairstore::simulation {
 namespace {
@@ -20,7 +19,7 @@ Simulation::Simulation(Profile profile, Mutation mutation)
       injector_(context_, workload_) {
   get_test_hooks().mutation = mutation;
   get_test_hooks().probe_counts.clear();
-  set_trace_scheduler(&context_.world);
+  trace_scope_.start_trace(context_.world);
   context_.logger.log_info("{}", context_.profile.to_string());
   apply_hardware_profile();
   wait_until_healthy();
@@ -28,10 +27,7 @@ Simulation::Simulation(Profile profile, Mutation mutation)
   wait_until_healthy();
 }
 
-Simulation::~Simulation() {
-  set_trace_scheduler(nullptr);
-  get_test_hooks().mutation = Mutation::kNone;
-}
+Simulation::~Simulation() { get_test_hooks().mutation = Mutation::kNone; }
 
 void Simulation::inject_random_faults() {
   for (size_t round = 0; round < context_.profile.round_count; ++round) {

@@ -2,6 +2,7 @@
 
 #include "simulation/simulator/fault_injector.h"
 #include "simulation/simulator/invariant_monitor.h"
+#include "simulation/simulator/trace.h"
 
 namespace pairstore::simulation {
 
@@ -45,6 +46,7 @@ class Simulation {
   void scrub_disks();
   void check_stored_data();
 
+  TraceScope trace_scope_;
   RunContext context_;
   InvariantMonitor monitor_;
   Workload workload_;

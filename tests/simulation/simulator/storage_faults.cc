@@ -1,4 +1,5 @@
 // Power loss, I/O errors, and lost, rolled-back or corrupt journals and disks.
+#include "admin/admin_client.h"
 #include "shelf/shelf_disk.h"
 #include "simulation/simulator/fault.h"
 #include "simulation/simulator/stored_records.h"
@@ -100,10 +101,13 @@ Task<> wipe_mailbox_or_log_disk(Fault fault) {
   if (fault.damage.try_damage_shelf(fault.shelf_index)) co_await wipe_disk(fault, path);
 }
 
+size_t draw_slot_index(const Fault& fault) {
+  return fault.context.random.draw_below(fault.context.profile.get_pool().data_disks_per_shelf);
+}
+
 // Returns the path of a data disk in the fault's shelf, if the DamageBudget allows its loss.
 std::optional<std::string> draw_expendable_data_disk(const Fault& fault) {
-  const size_t slot_index =
-      fault.context.random.draw_below(fault.context.profile.get_pool().data_disks_per_shelf);
+  const size_t slot_index = draw_slot_index(fault);
   if (!fault.damage.try_damage_data_disk(fault.shelf_index, slot_index)) return std::nullopt;
   std::string path = fault.get_shelf().get_disk_path(fmt::format("data{}", slot_index));
   fault.context.logger.log_info("damages {}", path);
@@ -113,6 +117,18 @@ std::optional<std::string> draw_expendable_data_disk(const Fault& fault) {
 Task<> wipe_data_disk(Fault fault) {
   const std::optional<std::string> path = draw_expendable_data_disk(fault);
   if (path) co_await wipe_disk(fault, *path);
+}
+
+// The running shelf gives the disk a new ID, as for `pairstore disk replace`.
+Task<> install_data_disk(Fault fault) {
+  const size_t slot_index = draw_slot_index(fault);
+  if (!fault.damage.try_damage_data_disk(fault.shelf_index, slot_index)) co_return;
+  SimulatedCluster& cluster = fault.context.cluster;
+  const ShelfRequest request{.disk_index = static_cast<uint16_t>(kFirstDataDiskIndex + slot_index),
+                             .opcode = ShelfOpcode::kInstallDisk};
+  const auto pending_request = send_shelf_request(cluster.get_operator_process(),
+                                                  cluster.get_pool(), fault.shelf_index, request);
+  co_await fault.wait_until_end();
 }
 
 Task<> corrupt_data_disk(Fault fault) {
@@ -192,6 +208,7 @@ std::vector<FaultType> list_storage_faults() {
           {"roll_back_shelf", roll_back_shelf},
           {"wipe_mailbox_or_log_disk", wipe_mailbox_or_log_disk},
           {"wipe_data_disk", wipe_data_disk},
+          {"install_data_disk", install_data_disk},
           {"corrupt_data_disk", corrupt_data_disk},
           {"lose_or_misdirect_writes", lose_or_misdirect_writes},
           {"fail_disk_operations", fail_disk_operations},

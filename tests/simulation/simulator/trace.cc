@@ -18,18 +18,23 @@ class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mu
   void flush_() override { std::fflush(stdout); }
 };
 
-}  // namespace
-
-void enable_trace() {
-  is_trace_enabled = true;
-  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<TraceSink>()));
-  set_trace_scheduler(trace_scheduler);
-}
-
 void set_trace_scheduler(const Scheduler* scheduler) {
   trace_scheduler = scheduler;
   spdlog::set_level(is_trace_enabled && scheduler != nullptr ? spdlog::level::info
                                                              : spdlog::level::off);
 }
+
+}  // namespace
+
+void enable_trace() {
+  is_trace_enabled = true;
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<TraceSink>()));
+}
+
+TraceScope::TraceScope() { set_trace_scheduler(nullptr); }
+
+TraceScope::~TraceScope() { set_trace_scheduler(nullptr); }
+
+void TraceScope::start_trace(const Scheduler& scheduler) { set_trace_scheduler(&scheduler); }
 
 }  // namespace pairstore::simulation

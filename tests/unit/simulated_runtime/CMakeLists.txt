@@ -1,0 +1,1 @@
+pairstore_add_test(simulated_runtime pairstore_simulated_runtime)

@@ -1,0 +1,247 @@
+// Directed fault sequences under the simulator's workload and checks. Unlike a seed, a scenario
+// keeps its meaning when the code changes.
+#include <gmock/gmock.h>
+
+#include "simulation/simulator/simulation.h"
+#include "simulation/simulator/stored_records.h"
+
+namespace pairstore::simulation {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+using testing::ContainsRegex;
+
+constexpr uint64_t kVariantCount = 4;
+
+Profile make_profile(uint64_t seed) {
+  Profile profile{.cluster = {.seed = seed}, .has_read_only_host = true};
+  profile.cluster.config.settings.giveback.automatic = false;
+  return profile;
+}
+
+// Starts with controller 0 as the owner of an in_sync pool.
+struct Scenario {
+  Scenario(uint64_t seed, Mutation mutation) : simulation(make_profile(seed), mutation) {
+    world.run_for(2s);
+  }
+
+  // Returns directly after the callback that reaches the probe.
+  void run_until_probe(std::string_view name) {
+    const uint64_t& count = get_test_hooks().probe_counts[name];
+    EXPECT_TRUE(world.run_until([&, initial = count] { return count > initial; }, 20s)) << name;
+  }
+
+  void run_burst(Duration duration) {
+    for (Host* host : simulation.get_workload().get_hosts()) host->start_burst();
+    world.run_for(duration);
+  }
+
+  void cut_path_to_shelf(SimulatedController& controller, size_t shelf_index) {
+    network.set_one_way_cut(controller.get_machine(), cluster.get_shelf(shelf_index).get_machine(),
+                            true);
+  }
+
+  void set_checkpoints_blocked(bool are_blocked) {
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      cluster.get_shelf(index).set_data_write_limit(are_blocked ? kKiB : 0);
+    }
+  }
+
+  Simulation simulation;
+  SimulatedCluster& cluster = simulation.get_context().cluster;
+  World& world = cluster.get_world();
+  SimulatedNetwork& network = world.get_network();
+  SimulatedController& owner = cluster.get_controller(0);
+  SimulatedController& partner = cluster.get_controller(1);
+  DamageBudget damage{simulation.get_context().profile};
+};
+
+using InjectFaults = void (*)(Scenario&);
+
+RunResult run_scenario(InjectFaults inject_faults, uint64_t seed = 0,
+                       Mutation mutation = Mutation::kNone) {
+  Scenario scenario(seed, mutation);
+  inject_faults(scenario);
+  scenario.network.restore_all_links();
+  scenario.owner.power_on();
+  scenario.partner.power_on();
+  scenario.simulation.recover_cluster(scenario.damage);
+  return scenario.simulation.finish_run();
+}
+
+std::string find_first_violation(InjectFaults inject_faults, Mutation mutation) {
+  for (uint64_t seed = 0; seed < kVariantCount; ++seed) {
+    if (auto violation = run_scenario(inject_faults, seed, mutation).violation) return *violation;
+  }
+  return "";
+}
+
+void expect_violation_only_with(Mutation mutation, const std::string& violation_pattern,
+                                InjectFaults inject_faults) {
+  EXPECT_EQ(find_first_violation(inject_faults, Mutation::kNone), "");
+  EXPECT_THAT(find_first_violation(inject_faults, mutation), ContainsRegex(violation_pattern));
+}
+
+void expect_pass_with_probe(std::string_view probe, InjectFaults inject_faults) {
+  RunResult result = run_scenario(inject_faults);
+  EXPECT_EQ(result.violation, std::nullopt);
+  EXPECT_GT(result.probe_counts[probe], 0) << probe;
+}
+
+constexpr const char* kLostWritePattern = "^lost commit|^wrong read|lacks acknowledged writes";
+
+TEST(MutationTest, DelayedWritesLandWithoutTheShelfEpochCheck) {
+  expect_violation_only_with(Mutation::kSkipShelfEpochCheck, "^fencing", [](Scenario& scenario) {
+    for (size_t index = 0; index < kShelfCount; ++index)
+      scenario.cut_path_to_shelf(scenario.owner, index);
+    scenario.run_burst(300ms);
+    scenario.owner.get_process().freeze();
+    scenario.run_until_probe("takeover.serving");
+    scenario.network.restore_all_links();
+    scenario.world.run_for(100ms);
+    scenario.owner.get_process().resume();
+  });
+}
+
+TEST(MutationTest, WritesAreLostWithoutTheMirrorWait) {
+  expect_violation_only_with(Mutation::kSkipMirrorWait, kLostWritePattern, [](Scenario& scenario) {
+    scenario.cluster.set_pair_link_cut(true);
+    scenario.run_burst(2ms);
+    scenario.owner.kill();
+    scenario.world.run_for(1s);
+  });
+}
+
+TEST(MutationTest, ResentRequestsApplyTwiceWithoutTheDuplicateTable) {
+  expect_violation_only_with(Mutation::kSkipDuplicateTable, "^applied twice",
+                             [](Scenario& scenario) {
+                               scenario.network.set_one_way_cut(scenario.partner.get_machine(),
+                                                                scenario.owner.get_machine(), true,
+                                                                NetworkPlane::kPairLink);
+                               scenario.run_burst(2ms);
+                               scenario.owner.kill();
+                               scenario.run_until_probe("takeover.serving");
+                             });
+}
+
+TEST(MutationTest, AStalePartnerTakesOverWithoutTheStaleMailboxWrite) {
+  expect_violation_only_with(
+      Mutation::kSkipStaleMailboxWrite, kLostWritePattern, [](Scenario& scenario) {
+        scenario.cluster.set_pair_link_cut(true);
+        scenario.set_checkpoints_blocked(true);  // A newer record would expose the stale journal.
+        scenario.run_until_probe("mirror.stale_is_durable");
+        scenario.run_burst(20ms);
+        scenario.owner.kill();
+        scenario.set_checkpoints_blocked(false);
+        scenario.world.run_for(1s);
+      });
+}
+
+// in_sync reaches shelf 0 only. The owner restarts without that shelf, and must supersede the
+// record before it acknowledges writes that the partner lacks.
+TEST(MutationTest, AMinorityRecordPrevailsWithoutTheMailboxWriteBack) {
+  expect_violation_only_with(
+      Mutation::kSkipMailboxWriteBack, kLostWritePattern, [](Scenario& scenario) {
+        scenario.partner.kill();
+        scenario.world.run_for(500ms);
+        scenario.partner.start();
+        scenario.run_until_probe("resync.caught_up");
+        for (const size_t index : {1, 2}) scenario.cut_path_to_shelf(scenario.owner, index);
+        scenario.world.run_for(10ms);
+        EXPECT_EQ(read_stored_record(scenario.cluster.get_shelf(0)).mirror_state(),
+                  proto::MIRROR_STATE_IN_SYNC);
+
+        scenario.partner.kill();
+        scenario.owner.kill();
+        for (const size_t index : {1, 2}) {
+          SimulatedShelf& shelf = scenario.cluster.get_shelf(index);
+          scenario.network.reset_connections(scenario.owner.get_machine(), shelf.get_machine());
+        }
+        scenario.set_checkpoints_blocked(true);  // A checkpoint would write the record too.
+        scenario.network.restore_all_links();
+        scenario.cut_path_to_shelf(scenario.owner, 0);
+        scenario.owner.start();
+        scenario.run_until_probe("takeover.serving");
+        scenario.run_burst(20ms);
+
+        scenario.owner.kill();
+        scenario.set_checkpoints_blocked(false);
+        scenario.cut_path_to_shelf(scenario.partner, 2);
+        scenario.partner.start();
+        scenario.world.run_for(3s);
+      });
+}
+
+TEST(MutationTest, AFormerOwnerAnswersReadsWithoutTheOwnershipCheck) {
+  expect_violation_only_with(
+      Mutation::kSkipReadOwnershipCheck, "^wrong read", [](Scenario& scenario) {
+        Host& reader = *scenario.simulation.get_workload().get_hosts().front();
+        reader.get_process().freeze();
+        scenario.network.set_two_way_cut(reader.get_process().get_machine(),
+                                         scenario.partner.get_machine(), true);
+        scenario.cluster.set_pair_link_cut(true);
+        for (size_t index = 0; index < kShelfCount; ++index)
+          scenario.cut_path_to_shelf(scenario.owner, index);
+        scenario.run_until_probe("takeover.serving");
+        scenario.run_burst(500ms);
+        reader.get_process().resume();
+        scenario.run_burst(500ms);
+      });
+}
+
+TEST(ScenarioTest, DisksReturnAfterTransientErrorsDuringAReservation) {
+  expect_pass_with_probe("shelf.failed_disk_recovered", [](Scenario& scenario) {
+    for (const size_t index : {0, 1}) {
+      scenario.cluster.get_shelf(index).get_storage().get_conditions() = {
+          .sync_failure_probability = 1, .failing_path_substring = "data"};
+    }
+    scenario.world.run_for(3s);
+    for (const size_t index : {0, 1}) {
+      scenario.cluster.get_shelf(index).get_storage().get_conditions() = {};
+    }
+  });
+}
+
+TEST(ScenarioTest, AStaleMirrorStaysOfflineAndTheDiskLogRecoversEveryWrite) {
+  expect_pass_with_probe("simulator.recovered_from_disk_log", [](Scenario& scenario) {
+    scenario.cluster.set_pair_link_cut(true);
+    // Without a checkpoint, only the partner has the records before the disk log.
+    scenario.set_checkpoints_blocked(true);
+    scenario.world.run_for(3s);
+    ASSERT_TRUE(scenario.damage.try_damage_journal(0));
+    scenario.owner.power_off();
+    scenario.owner.get_machine().get_storage().remove_all_files();
+    scenario.set_checkpoints_blocked(false);
+    scenario.world.run_for(5s);
+    EXPECT_EQ(scenario.cluster.find_owner(), std::nullopt);
+  });
+}
+
+TEST(ScenarioTest, PowerLossOfBothControllersNeedsAcceptDataLoss) {
+  expect_pass_with_probe("simulator.accepted_data_loss", [](Scenario& scenario) {
+    const Profile profile{.fault_mode = FaultMode::kDisaster};
+    scenario.damage = DamageBudget(profile);
+    for (size_t index = 0; index < kControllerCount; ++index) {
+      ASSERT_TRUE(scenario.damage.try_damage_journal(index));
+      scenario.cluster.get_controller(index).power_off();
+    }
+  });
+}
+
+TEST(ScenarioTest, AGapOverUnacknowledgedRecordsLosesNoAcknowledgedWrite) {
+  expect_pass_with_probe("simulator.gap_without_data_loss", [](Scenario& scenario) {
+    scenario.cluster.set_pair_link_cut(true);
+    scenario.run_burst(900ms);
+    scenario.owner.kill();
+    scenario.partner.kill();
+    scenario.owner.start();
+    scenario.run_until_probe("takeover.record_written");
+    ASSERT_TRUE(scenario.damage.try_damage_journal(0));
+    scenario.owner.kill();
+    scenario.owner.get_machine().get_storage().remove_all_files();
+  });
+}
+
+}  // namespace
+}  // namespace pairstore::simulation

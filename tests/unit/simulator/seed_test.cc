@@ -1,0 +1,61 @@
+#include <gmock/gmock.h>
+
+#include "simulation/simulator/simulation.h"
+
+namespace pairstore::simulation {
+namespace {
+
+TEST(SeedTest, ASeedRepeatsExactly) {
+  constexpr uint64_t kSeedCount = 12;
+  std::set<uint64_t> event_counts;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    const RunResult result = run_seed(seed);
+    EXPECT_EQ(run_seed(seed), result) << "seed " << seed;
+    event_counts.insert(result.event_count);
+  }
+  EXPECT_EQ(event_counts.size(), kSeedCount);
+}
+
+TEST(SeedTest, RandomFaultsReachTheRareBranches) {
+  constexpr uint64_t kFirstSeed = 1'000'000;  // Above the seeds that other tests run.
+  constexpr uint64_t kMaxSeedCount = 1500;
+  std::set<std::string_view> missing_probes{"client.relayed",
+                                            "client.reissued_after_expiry",
+                                            "disk_log.write_failed",
+                                            "handover.automatic_giveback",
+                                            "handover.hosts_cut_off",
+                                            "handover.shelves_cut_off",
+                                            "journal.distrusted_after_reboot",
+                                            "journal.wrap_padding",
+                                            "mailbox.late_newer_record",
+                                            "mailbox.repair_finished",
+                                            "mirror.refused",
+                                            "owner.reservation_conflict",
+                                            "recovery.adopted_disk_log",
+                                            "recovery.gap_before_disk_log",
+                                            "sessions.expired",
+                                            "sessions.fenced",
+                                            "shelf.mailbox_rewritten",
+                                            "shelf.reserve_waited_for_io",
+                                            "shelf.sync_after_failure",
+                                            "store.checkpoint_rolled_back",
+                                            "store.layers_merged",
+                                            "store.segment_collected",
+                                            "stripes.rebuild_interrupted",
+                                            "stripes.repair_on_read",
+                                            "takeover.gap",
+                                            "takeover.keeps_mirror",
+                                            "write.duplicate",
+                                            "write.journal_full",
+                                            "write.pool_full"};
+  for (uint64_t seed = kFirstSeed; seed < kFirstSeed + kMaxSeedCount && !missing_probes.empty();
+       ++seed) {
+    const RunResult result = run_seed(seed);
+    ASSERT_EQ(result.violation, std::nullopt) << "seed " << seed;
+    for (const auto& [name, count] : result.probe_counts) missing_probes.erase(name);
+  }
+  EXPECT_THAT(missing_probes, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace pairstore::simulation
