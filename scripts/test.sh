@@ -3,7 +3,7 @@
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-ALL_STAGES=(unit system sanitizers threads model lint)
+ALL_STAGES=(unit system simulator sanitizers threads model lint)
 
 run_unit_tests() {
   ctest --test-dir "$1" -j "$JOB_COUNT" --timeout 1500 --output-on-failure --no-tests=error |
@@ -29,6 +29,11 @@ run_stage() {
     system)
       build_release_tree
       run_pytest
+      ;;
+    simulator)
+      configure_tree build/simulator -DPAIRSTORE_TEST_HOOKS=ON
+      build_tree build/simulator pairstore_simulator
+      build/simulator/pairstore_simulator --seeds 0:2000 --jobs "$JOB_COUNT"
       ;;
     sanitizers)
       configure_sanitizer_tree
