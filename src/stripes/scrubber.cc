@@ -5,6 +5,36 @@
 #include "stripes/stripe_scan.h"
 
 namespace pairstore::stripes {
+namespace {
+
+// Repeats a scrub step that could not verify or repair a disk, so that a reconnection leaves no
+// damage behind. A disk that stays away for timeout delays no further step.
+class RetryPolicy {
+ public:
+  RetryPolicy(const Clock& clock, Duration timeout) : clock_(clock), timeout_(timeout) {}
+
+  bool should_repeat_step(const Segment& segment, ColumnSet repaired_columns) {
+    DiskMask skipped_disks;
+    for (size_t column = 0; column < segment.column_count && !segment.is_deleted; ++column) {
+      skipped_disks[segment.columns[column].disk_index] = !repaired_columns[column];
+    }
+    if ((skipped_disks & ~absent_disks_).any()) {
+      deadline_ = std::min(deadline_, clock_.get_time() + timeout_);
+      if (clock_.get_time() < deadline_) return true;
+      absent_disks_ |= skipped_disks;
+    }
+    deadline_ = TimePoint::max();
+    return false;
+  }
+
+ private:
+  const Clock& clock_;
+  Duration timeout_;
+  TimePoint deadline_ = TimePoint::max();
+  DiskMask absent_disks_;
+};
+
+}  // namespace
 
 void Scrubber::reset_position() {
   record_.next_segment_id = 1;
@@ -41,6 +71,8 @@ Task<> Scrubber::run_scrubs() {
 Task<> Scrubber::scrub_segments() {
   last_segment_id_ = table_.get_segments().empty() ? 0 : table_.get_segments().rbegin()->first;
   Pacer pacer(environment_, environment_.pool.get_settings().scrub.bytes_per_second);
+  const Settings::Detection& detection = environment_.pool.get_settings().detection;
+  RetryPolicy retry_policy(environment_.runtime, detection.shelf_timeout);
   while (true) {
     const SegmentPointer segment = table_.find_next_segment(record_.next_segment_id);
     if (!segment || segment->id > last_segment_id_) co_return;
@@ -52,7 +84,12 @@ Task<> Scrubber::scrub_segments() {
     }
     StripeScan scan(environment_.runtime, segment, first_row);
     co_await scan.verify_rows();
-    co_await scan.repair_columns();
+    const ColumnSet repaired_columns = co_await scan.repair_columns();
+    if (retry_policy.should_repeat_step(*segment, repaired_columns)) {
+      record_probe("stripes.scrub_step_repeated");
+      co_await sleep_for(environment_.runtime, detection.heartbeat_interval);
+      continue;
+    }
     if (scan.is_conclusive() && !segment->is_deleted) {
       record_.lost_row_count += scan.get_lost_row_count();
     }

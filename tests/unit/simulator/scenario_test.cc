@@ -2,6 +2,7 @@
 // keeps its meaning when the code changes.
 #include <gmock/gmock.h>
 
+#include "admin/disk_operations.h"
 #include "simulation/simulator/simulation.h"
 #include "simulation/simulator/stored_records.h"
 
@@ -200,6 +201,23 @@ TEST(ScenarioTest, DisksReturnAfterTransientErrorsDuringAReservation) {
     for (const size_t index : {0, 1}) {
       scenario.cluster.get_shelf(index).get_storage().get_conditions() = {};
     }
+  });
+}
+
+TEST(ScenarioTest, AScrubRepairsADiskThatReconnectsMeanwhile) {
+  expect_pass_with_probe("stripes.scrub_step_repeated", [](Scenario& scenario) {
+    SimulatedCluster& cluster = scenario.cluster;
+    SimulatedShelf& shelf = cluster.get_shelf(2);
+    shelf.get_storage().get_conditions() = {.lost_write_probability = 1};
+    scenario.world.run_for(2s);
+    shelf.get_storage().get_conditions() = {};
+    scenario.simulation.get_workload().stop_hosts();
+    scenario.world.run_for(2s);
+    shelf.kill();
+    ASSERT_TRUE(
+        scenario.world.run_task(start_scrub(cluster.get_operator_process(), cluster.get_pool())));
+    scenario.world.run_for(500ms);
+    shelf.start();
   });
 }
 
