@@ -54,7 +54,10 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
       settings.heartbeat_interval);
   if (!quorum) co_return forward_error(quorum);
   const Status status = co_await confirm_reservations(quorum->voters);
-  if (!status) co_return status;
+  if (!status) {
+    record_probe("mailbox.reservation_lost_before_adoption");
+    co_return status;
+  }
 
   record_ = std::move(quorum->record);
   adopted_version_ = get_record_version(record_);
@@ -97,7 +100,6 @@ Task<Status> Mailbox::confirm_reservations(std::bitset<kShelfCount> voters) {
     return tally->confirmation_count >= kShelfMajority || tally->reply_count == voters.count();
   });
   if (tally->confirmation_count >= kShelfMajority) co_return Status();
-  record_probe("mailbox.reservation_lost_before_adoption");
   co_return make_error(ErrorCode::kUnavailable, "a shelf failed while the pool was being reserved");
 }
 
@@ -128,6 +130,14 @@ void Mailbox::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> chang
 Task<> Mailbox::wait_until_durable() {
   const uint64_t version = writes_.latest;
   co_await condition_.wait_until([&] { return writes_.confirmed >= version; });
+}
+
+Task<> Mailbox::wait_until_majority_answers() {
+  while (true) {
+    const Status status = co_await confirm_reservations(std::bitset<kShelfCount>().set());
+    if (status) co_return;
+    co_await condition_.wait(pool_.get_settings().detection.heartbeat_interval);
+  }
 }
 
 void Mailbox::start_check(uint64_t check_id) {

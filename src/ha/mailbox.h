@@ -36,6 +36,8 @@ class Mailbox {
   void update_record(absl::FunctionRef<void(proto::MailboxRecord&)> change);
   // Waits until the record, as of this call, or a later one has a majority.
   Task<> wait_until_durable();
+  // Resumes once two shelves have answered a request that was sent after this call.
+  Task<> wait_until_majority_answers();
 
   // Starts an ownership check on the shelves. check_id must not decrease.
   void start_check(uint64_t check_id);

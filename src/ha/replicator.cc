@@ -138,8 +138,10 @@ Task<> Replicator::resynchronize_mirror() {
 
 Task<> Replicator::mark_mirror_stale() {
   record_probe("mirror.lost");
-  node_.logger.log_warning("lost the mirror on {}: {}", node_.get_partner_name(),
-                           mirror_->get_failure().value_or(Error()).message);
+  const Error failure = mirror_->get_failure().value_or(Error());
+  node_.logger.log_warning("lost the mirror on {}: {}", node_.get_partner_name(), failure.message);
+  // If this controller can send but not receive, writing stale would only prevent the takeover.
+  if (failure.code == ErrorCode::kTimeout) co_await mailbox_.wait_until_majority_answers();
   const bool was_logging = disk_log_.is_running();
   if (!was_logging) disk_log_.start(get_committed_position().offset);
   if (!is_mutation_enabled(Mutation::kSkipStaleMailboxWrite)) {

@@ -221,6 +221,20 @@ TEST(ScenarioTest, AScrubRepairsADiskThatReconnectsMeanwhile) {
   });
 }
 
+TEST(ScenarioTest, ThePartnerReplacesAnIdleOwnerThatCanSendButNotReceive) {
+  expect_pass_with_probe("mirror.timeout", [](Scenario& scenario) {
+    scenario.simulation.get_workload().stop_hosts();
+    scenario.world.run_for(3s);
+    const Machine& owner_machine = scenario.owner.get_machine();
+    for (const Machine& machine : scenario.world.get_machines()) {
+      scenario.network.set_one_way_cut(machine, owner_machine, true);
+      scenario.network.set_one_way_cut(machine, owner_machine, true, NetworkPlane::kPairLink);
+    }
+    EXPECT_TRUE(
+        scenario.cluster.poll_until([&] { return scenario.cluster.find_owner() == 1; }, 15s));
+  });
+}
+
 TEST(ScenarioTest, AStaleMirrorStaysOfflineAndTheDiskLogRecoversEveryWrite) {
   expect_pass_with_probe("simulator.recovered_from_disk_log", [](Scenario& scenario) {
     scenario.cluster.set_pair_link_cut(true);
