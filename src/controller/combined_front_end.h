@@ -1,5 +1,6 @@
 #pragma once
 
+#include "controller/load_meter.h"
 #include "nvme/target.h"
 
 namespace pairstore {
@@ -7,7 +8,8 @@ namespace pairstore {
 // Presents the native and the NVMe front end to the coordinator as one.
 class CombinedFrontEnd final : public HostFrontEnd {
  public:
-  CombinedFrontEnd(HostFrontEnd& native, nvme::Target& nvme) : native_(native), nvme_(nvme) {}
+  CombinedFrontEnd(HostFrontEnd& native, nvme::Target& nvme, LoadMeter& load)
+      : native_(native), nvme_(nvme), load_(load) {}
 
   void set_pool_state(const PoolState* state) override {
     native_.set_pool_state(state);
@@ -33,6 +35,7 @@ class CombinedFrontEnd final : public HostFrontEnd {
   }
   void send_reply(const RequestContext& context, const Result<ByteSpan>& result,
                   Lsn committed_lsn) override {
+    load_.record_request(context.request);
     (context.connection_id < nvme::Target::kFirstConnectionId ? native_ : nvme_)
         .send_reply(context, result, committed_lsn);
   }
@@ -40,6 +43,7 @@ class CombinedFrontEnd final : public HostFrontEnd {
  private:
   HostFrontEnd& native_;
   HostFrontEnd& nvme_;
+  LoadMeter& load_;
 };
 
 }  // namespace pairstore

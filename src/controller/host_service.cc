@@ -21,10 +21,9 @@ void send_reply_frame(Connection& connection, const HostRequest& request,
 
 }  // namespace
 
-HostService::HostService(Clock& clock, const PoolLocator& pool, LoadMeter& load)
+HostService::HostService(Clock& clock, const PoolLocator& pool)
     : pool_name_(pool.get_pool().name),
       settings_(pool.get_settings().detection),
-      load_(load),
       relays_(clock, settings_),
       tick_timer_(clock, settings_.heartbeat_interval, [this] { handle_tick(); }) {}
 
@@ -98,7 +97,6 @@ void HostService::handle_frame(uint64_t connection_id, Host& host, FrameType typ
                      make_error(ErrorCode::kNotOwner, "this controller does not serve the pool"),
                      0);
   } else {
-    load_.record_request(*request);
     host.held_bytes += FlowControl::get_held_bytes(*request);
     flow_control_.add_request(*request);
   }

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "controller/load_meter.h"
 #include "controller/relay_service.h"
 #include "ha/flow_control.h"
 #include "ha/host_front_end.h"
@@ -13,7 +12,7 @@ namespace pairstore {
 // It bounds the memory of requests and replies by not reading from connections that hold too much.
 class HostService final : public HostFrontEnd {
  public:
-  HostService(Clock& clock, const PoolLocator& pool, LoadMeter& load);
+  HostService(Clock& clock, const PoolLocator& pool);
 
   void add_connection(std::unique_ptr<Connection> connection, bool is_relayed, ConnectionSlot slot);
   [[nodiscard]] RelayService& get_relays() { return relays_; }
@@ -44,7 +43,6 @@ class HostService final : public HostFrontEnd {
 
   const std::string& pool_name_;
   const Settings::Detection& settings_;
-  LoadMeter& load_;
   RelayService relays_;
   PoolServer* server_ = nullptr;
   std::string encoded_announcement_;

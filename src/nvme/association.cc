@@ -27,7 +27,7 @@ Association::Association(Subsystem& subsystem, uint64_t id, std::optional<HostId
       admin_(subsystem, *admin_queue.connection, options) {}
 
 bool Association::can_attach(uint16_t queue_id) const {
-  return queue_id == 0 || (is_enabled() && !is_closed_ && !io_queues_.contains(queue_id));
+  return queue_id == 0 || (is_enabled() && !is_io_closed_ && !io_queues_.contains(queue_id));
 }
 
 void Association::attach_queue(Queue& queue) {
@@ -89,7 +89,7 @@ void Association::handle_reply(const HostRequest& request, const Result<ByteSpan
   if (!result && host_) {
     audit_refusal(subsystem_.pool.get_pool().name, host_->get_principal(), request, result.error());
   }
-  session_->handle_reply(request, result);
+  if (session_) session_->handle_reply(request, result);
 }
 
 void Association::open_session() {
@@ -151,12 +151,19 @@ void Association::close(std::string_view reason) {
     subsystem_.logger.log_info("closed the association of host {}: {}", host_->name, reason);
   }
   admin_queue_.connection->close();
-  for (const auto& [queue_id, queue] : io_queues_) queue->connection->close();
+  close_io_queues();
+}
+
+void Association::close_io_queues() {
+  is_io_closed_ = true;
+  for (const auto& [queue_id, queue] : std::exchange(io_queues_, {})) queue->connection->close();
   subsystem_.cleanup_timer->start(Duration::zero());
 }
 
-void Association::close_session() {
-  if (session_) session_->close();
+void Association::release_unused_session() {
+  if (!is_io_closed_ || !session_) return;
+  session_->close();
+  session_.reset();
 }
 
 bool Association::is_host_active() const {

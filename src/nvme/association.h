@@ -46,8 +46,10 @@ class Association {
 
   // Stops all input and output at once.
   void close(std::string_view reason);
-  // Call before destruction, and not while the pool sends a reply.
-  void close_session();
+  // Final. The admin queue stays, because Linux closes its I/O queues before it requests shutdown.
+  void close_io_queues();
+  // Call before closed queues are destroyed, and not while the pool sends a reply.
+  void release_unused_session();
 
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool is_enabled() const { return admin_.is_enabled(); }
@@ -74,6 +76,7 @@ class Association {
   std::map<uint16_t, Queue*> io_queues_;  // By queue ID.
   std::unique_ptr<PoolSession> session_;
   SilenceDetector silence_;
+  bool is_io_closed_ = false;
   bool is_closed_ = false;
 };
 

@@ -67,6 +67,7 @@ StatusCode translate_error(const Error& error) {
     case ErrorCode::kNotOwner:
       return StatusCode::kAnaInaccessible;
     case ErrorCode::kNotFound:
+    case ErrorCode::kMoved:
       return StatusCode::kInvalidNamespace;
     case ErrorCode::kOutOfRange:
       return StatusCode::kLbaOutOfRange;

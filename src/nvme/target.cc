@@ -181,7 +181,7 @@ Response Target::connect_queue(Queue& queue, const Command& command, ByteSpan da
   const auto association =
       queue_id == 0 ? create_association(queue, command, *request) : find_association(*request);
   if (!association) return {.status = association.error()};
-  if (!(*association)->can_attach(queue_id)) return {.status = StatusCode::kCommandSequenceError};
+  if (!(*association)->can_attach(queue_id)) return {.status = StatusCode::kControllerBusy};
 
   queue.association = *association;
   queue.connection->set_queue(queue_id, static_cast<uint16_t>(queue_size));
@@ -263,18 +263,17 @@ void Target::update_flow_control(Queue& queue) const {
 
 // A queue that has not authenticated cannot end an association that another queue has created.
 void Target::close_queue(Queue& queue, std::string_view reason) const {
-  if (queue.association != nullptr &&
-      (queue.is_attached || queue.connection->get_queue_id() == 0)) {
+  if (queue.association != nullptr && queue.connection->get_queue_id() == 0) {
     queue.association->close(reason);
+  } else if (queue.is_attached) {
+    queue.association->close_io_queues();
   }
   queue.connection->close();
   subsystem_.cleanup_timer->start(Duration::zero());
 }
 
 void Target::destroy_closed_connections() {
-  for (auto& [id, association] : associations_) {
-    if (association.is_closed()) association.close_session();
-  }
+  for (auto& [id, association] : associations_) association.release_unused_session();
   std::erase_if(queues_, [](const auto& entry) {
     const Queue& queue = entry.second;
     return queue.connection->is_closed() ||

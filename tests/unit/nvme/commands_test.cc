@@ -113,15 +113,24 @@ TEST_F(NvmeCommandsTest, InvalidCommandsFailAndKeepTheConnection) {
   EXPECT_EQ(read_sectors(0, kSectorSize), Bytes(kSectorSize));
 }
 
-TEST_F(NvmeCommandsTest, WrongDataDigestFailsTheCommandAndWrongHeaderDigestTheAssociation) {
+TEST_F(NvmeCommandsTest, WrongDataDigestFailsTheCommandAndWrongHeaderDigestTheConnection) {
   const Capsule write = make_write(kVolumeId, 0, sector_);
   send_with_digests(write, 0, 1);
   EXPECT_EQ(wait_for_response(*path_.io, write.command.id).status, kTransientTransportError);
   send_with_digests(write, 1, 0);
   EXPECT_TRUE(wait_until_closed(*path_.io));
-  EXPECT_TRUE(wait_until_closed(*path_.admin));
   EXPECT_EQ(path_.io->get_fatal_error(), FatalError::kHeaderDigestError);
   EXPECT_EQ(read_block_natively(), '\0');
+}
+
+TEST_F(NvmeCommandsTest, AdminQueueOutlastsTheIoQueues) {
+  path_.io.reset();
+  world_.run_for(seconds(1));
+  EXPECT_EQ(execute_command(*path_.admin, make_enable()).status, kSuccess);
+  ConnectOptions options = make_connect_options(host_);
+  options.queue_id = 1;
+  options.controller_id = path_.controller_id;
+  EXPECT_EQ(execute_command(*open_queue(), make_connect(options)).status, kControllerBusy);
 }
 
 TEST_F(NvmeCommandsTest, BothControllersReportResizeMappingAndDeletion) {
