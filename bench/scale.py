@@ -3,6 +3,7 @@
 
 import argparse
 import collections
+import functools
 import json
 import sys
 import tempfile
@@ -49,7 +50,7 @@ def create_volumes(cluster: Cluster, names: list[str], total_bytes: int) -> None
     size_bytes = -(-total_bytes // len(names) // SECTOR_SIZE) * SECTOR_SIZE
     bodies = [{"name": name, "size_bytes": size_bytes} for name in names]
     with ThreadPoolExecutor(CREATION_THREAD_COUNT) as executor:
-        list(executor.map(lambda body: api.send_request("POST", "/v1/volumes", body), bodies))
+        list(executor.map(functools.partial(api.send_request, "POST", "/v1/volumes"), bodies))
 
 
 def measure_queries(cluster: Cluster) -> JsonObject:

@@ -6,6 +6,7 @@ import json
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from operator import itemgetter
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
@@ -50,7 +51,7 @@ def run_load(cluster: Cluster, arguments: argparse.Namespace) -> None:
     machines = plan["load_machines"]
     if arguments.machine not in machines:
         return
-    volumes = sorted(cluster.run_json("volume", "list")["volumes"], key=lambda item: item["pool"])
+    volumes = sorted(cluster.run_json("volume", "list")["volumes"], key=itemgetter("pool"))
     names = [volume["name"] for index, volume in enumerate(volumes)
              if machines[index * len(machines) // len(volumes)] == arguments.machine]
     if not names:

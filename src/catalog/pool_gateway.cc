@@ -38,6 +38,7 @@ PoolGateway::~PoolGateway() {
   runtime_->stop();
   thread_.join();
   std::vector<Task<Status>> closures;
+  closures.reserve(clients_.size());
   for (const auto& [name, client] : clients_) {
     closures.push_back(client->close_session(kDiagnosisTimeout));
   }

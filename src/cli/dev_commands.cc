@@ -45,8 +45,9 @@ void add_up_command(Command& dev, const SharedArguments& arguments) {
                            .set_range(1, kMaxPoolsPerController);
   const Option pool_size =
       up.add_size_option("--pool-size", arguments->pool_size_bytes, "Usable capacity of each pool");
-  const Option journal_size = up.add_size_option("--journal-size", arguments->journal_size_bytes,
-                                                 "Journal file of each controller");
+  const Option journal_size =
+      up.add_size_option("--journal-size", arguments->journal_size_bytes,
+                         "Journal file of each controller; less above 8 pairs");
   const Option base_port =
       up.add_option("--base-port", arguments->base_port,
                     "First TCP port; each pool needs 7, and the manager and etcd 3")

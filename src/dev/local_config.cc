@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "config/config_file.h"
 #include "config/settings_table.h"
 #include "config/topology.h"
@@ -11,6 +13,9 @@
 
 namespace pairstore {
 namespace {
+
+// Journals are allocated and mapped in full, so the default size shrinks to keep this total.
+constexpr uint64_t kDefaultJournalBudget = 8 * kGiB;
 
 PairConfig create_pair(const std::filesystem::path& directory, size_t pair_index,
                        const LocalClusterOptions& options) {
@@ -84,6 +89,9 @@ Status check_geometry(const ClusterConfig& config, const LocalClusterOptions& op
 Result<ClusterConfig> create_local_config(const std::filesystem::path& directory,
                                           LocalClusterOptions options) {
   ClusterConfig config{.key_file = std::filesystem::path(directory) / kDefaultKeyFileName};
+  const uint64_t journal_count = options.pair_count.value_or(1) * kControllerCount;
+  options.journal_size_bytes = options.journal_size_bytes.value_or(
+      std::min(kDefaultJournalSize, std::bit_floor(kDefaultJournalBudget / journal_count)));
   for (size_t index = 0; index < options.pair_count.value_or(1); ++index) {
     config.pairs.push_back(create_pair(directory, index, options));
   }
