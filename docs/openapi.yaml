@@ -216,6 +216,60 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/pairs/{name}/drain:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+    post:
+      summary: Stop placing volumes on a pair, and list the volumes to move away
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/DrainPlan'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/moves:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+    get:
+      summary: List the moves that have not ended
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/MoveList'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Begin to move volumes of one pool, or return the equal move in progress
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewMove'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Move'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/moves/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: string}}
+      - $ref: '#/components/parameters/RequestTimeout'
+    get:
+      summary: Show a move, also after it has ended
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Move'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Cancel a move before its cutover
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/catalog/rebuild:
     parameters:
       - $ref: '#/components/parameters/RequestTimeout'
@@ -331,6 +385,47 @@ components:
       properties:
         volumes: {type: array, items: {$ref: '#/components/schemas/Volume'}}
         errors: {type: array, items: {type: string}, description: 'One for each pool that did not answer'}
+    NewMove:
+      type: object
+      additionalProperties: false
+      required: [volumes]
+      properties:
+        volumes: {type: array, items: {type: string}, minItems: 1, maxItems: 200}
+        to: {type: string, description: 'A pair, controller or pool; by default any other pair'}
+        max_bytes_per_second: {type: integer, format: int64, minimum: 0}
+    Move:
+      type: object
+      additionalProperties: false
+      required: [id, volumes, source, destination, state, round, copied_bytes, total_bytes,
+                 write_limit_bytes_per_second, cutover_ms, cancel_reason]
+      properties:
+        id: {type: string}
+        volumes: {type: array, items: {type: string}}
+        source: {type: string}
+        destination: {type: string}
+        state: {type: string, enum: [copying, committed, finished, cancelled]}
+        round: {type: integer, format: int64, minimum: 0}
+        copied_bytes: {type: integer, format: int64, minimum: 0}
+        total_bytes: {type: integer, format: int64, minimum: 0}
+        write_limit_bytes_per_second: {type: integer, format: int64, minimum: 0}
+        cutover_ms: {type: number}
+        cancel_reason: {type: string}
+    MoveList:
+      type: object
+      additionalProperties: false
+      required: [moves, errors]
+      properties:
+        moves: {type: array, items: {$ref: '#/components/schemas/Move'}}
+        errors: {type: array, items: {type: string}}
+    DrainPlan:
+      type: object
+      additionalProperties: false
+      required: [volume_groups]
+      properties:
+        volume_groups:
+          type: array
+          description: The volumes of one group were snapshotted together.
+          items: {type: array, items: {type: string}}
     NewVolume:
       type: object
       additionalProperties: false

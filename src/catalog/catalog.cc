@@ -8,6 +8,8 @@
 namespace pairstore {
 namespace {
 
+constexpr Duration kEntryPollInterval = std::chrono::milliseconds(10);
+
 // By volume name: the names of the pools that hold the volume or one of its snapshots.
 using Locations = std::map<std::string, std::set<std::string>>;
 
@@ -91,6 +93,42 @@ Result<PoolLocator> Catalog::find_member_pool(const std::string& pool_name) {
                     config.path);
 }
 
+Status Catalog::record_move(const std::string& name, const PoolLocator& destination,
+                            Duration timeout) {
+  const std::string key = kVolumePrefix + name;
+  for (Duration delay{}; delay < timeout; delay += kEntryPollInterval) {
+    const Result<StoredValue> entry = store_.read_key(key);
+    const auto family = entry ? pools_.query_pool(destination, make_family_selector(name), timeout)
+                              : forward_error(entry);
+    if (!family) return forward_error(family);
+    if (family->volumes().empty()) return {};
+    // The completion of an intent for the source would overwrite the entry.
+    const Result<bool> is_committed = store_.commit_transaction(
+        {.expected_revisions = {{key, entry->revision}, {kIntentPrefix + name, 0}},
+         .writes = {{key, destination.get_pool().name}}});
+    if (!is_committed) return forward_error(is_committed);
+    if (*is_committed) return {};
+    std::this_thread::sleep_for(kEntryPollInterval);
+  }
+  return make_error(ErrorCode::kUnavailable, "other requests keep changing '{}'", name);
+}
+
+Result<bool> Catalog::wait_for_cutover(const std::string& name, const PoolLocator& pool,
+                                       const proto::QueryResult& family, Duration timeout) {
+  if (!family.volumes().empty()) return false;
+  for (Duration delay{}; delay < timeout; delay += kEntryPollInterval) {
+    const auto entry = store_.read_key(kVolumePrefix + split_snapshot_name(name).first);
+    if (!entry) return forward_error(entry);
+    if (entry->value != pool.get_pool().name) return entry->is_present();
+    if (family.moving_names().empty()) return false;
+    std::this_thread::sleep_for(kEntryPollInterval);
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "'{}' has left pool {}, but its move has not finished; see `pairstore move list`", name,
+      pool.get_pool().name);
+}
+
 Status Catalog::fence_pool(const PoolLocator& pool, Duration timeout) {
   proto::Command command;
   command.mutable_advance_catalog_generation();
@@ -104,17 +142,25 @@ Status Catalog::synchronize_pools(const std::vector<PoolLocator>& pools, Duratio
   Status status;
   Locations locations;
   std::set<std::string> queried_pools;
+  std::set<std::string> moving_names;
   for (size_t index = 0; index < pools.size(); ++index) {
     if (!contents[index]) {
       status = forward_error(contents[index]);
       continue;
     }
     const std::string& pool_name = *queried_pools.insert(pools[index].get_pool().name).first;
+    moving_names.insert(contents[index]->moving_names().begin(),
+                        contents[index]->moving_names().end());
     for (const proto::VolumeInfo& volume : contents[index]->volumes()) {
       locations[split_snapshot_name(volume.name()).first].insert(pool_name);
     }
   }
-  Status applied = apply_corrections(store_, find_corrections(*entries, locations, queried_pools));
+  std::vector<Correction> corrections = find_corrections(*entries, locations, queried_pools);
+  // During a cutover no pool lists the volume, and its entry keeps the name in use.
+  std::erase_if(corrections, [&moving_names](const Correction& correction) {
+    return !correction.pool_name && moving_names.contains(correction.volume_name);
+  });
+  Status applied = apply_corrections(store_, corrections);
   if (!applied) return applied;
   for (auto& [name, pool_names] : locations) {
     const auto entry = entries->find(name);

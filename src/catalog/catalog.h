@@ -25,6 +25,13 @@ class Catalog {
   Result<PoolLocator> locate_volume(const std::string& name, Duration timeout);
   Result<PoolLocator> find_member_pool(const std::string& pool_name);
 
+  // Sets the entry of a volume after a move's cutover, unless it has left destination again.
+  Status record_move(const std::string& name, const PoolLocator& destination, Duration timeout);
+  // family is what pool, the entry for name, has reported. If the volume has moved since the entry
+  // was read, waits for the new entry and returns true.
+  Result<bool> wait_for_cutover(const std::string& name, const PoolLocator& pool,
+                                const proto::QueryResult& family, Duration timeout);
+
   // Makes pool refuse the command of every change that has started so far.
   Status fence_pool(const PoolLocator& pool, Duration timeout);
   // Makes the entries for pools match their contents. Reports pools that do not answer and names

@@ -148,7 +148,8 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
   }
   // The generation is read before the intent is written. Whoever has seen the intent and then
   // fences the pool therefore knows that the command can no longer be applied.
-  const Result<VolumeFamily> target = select_target(change, state, timeout);
+  const Result<LocatedFamily> target = select_target(change, state, timeout);
+  if (has_moved(target)) return false;
   if (!target) return forward_error(target);
   proto::Command command = change.command;
   command.set_expected_catalog_generation(target->contents.catalog_generation());
@@ -173,16 +174,24 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
   }
   // The pool's answer stands. If the completion fails, a reconciler repeats it.
   std::ignore = complete_intent(intent, status.has_value(), timeout);
+  if (!status && status.error().code == ErrorCode::kNotFound && !change.choose_pool &&
+      has_moved(select_target(change, state, timeout))) {
+    return false;
+  }
   if (status || status.error().code == ErrorCode::kStaleRequest) return status.has_value();
   return forward_error(status);
 }
 
-Result<VolumeFamily> ChangeExecutor::select_target(const Change& change, const NameState& state,
-                                                   Duration timeout) {
-  std::optional<VolumeFamily> snapshots;
+Result<LocatedFamily> ChangeExecutor::select_target(const Change& change, const NameState& state,
+                                                    Duration timeout) {
+  std::optional<LocatedFamily> snapshots;
   if (state.entry.is_present()) {
     auto target = query_target(catalog_.find_member_pool(state.entry.value), change.name, timeout);
     if (!target) return target;
+    const auto is_outdated =
+        catalog_.wait_for_cutover(change.name, target->pool, target->contents, timeout);
+    if (!is_outdated) return forward_error(is_outdated);
+    if (*is_outdated) return make_error(ErrorCode::kMoved, "'{}' has moved", change.name);
     const bool exists = find_volume_info(target->contents, change.name) != nullptr;
     if (change.kind != Change::Kind::kCreation) {
       return exists ? target : make_missing_volume_error(change.name);
@@ -198,12 +207,12 @@ Result<VolumeFamily> ChangeExecutor::select_target(const Change& change, const N
   return query_target(change.choose_pool(state.membership, snapshots), change.name, timeout);
 }
 
-Result<VolumeFamily> ChangeExecutor::query_target(const Result<PoolLocator>& pool,
-                                                  const std::string& name, Duration timeout) {
+Result<LocatedFamily> ChangeExecutor::query_target(const Result<PoolLocator>& pool,
+                                                   const std::string& name, Duration timeout) {
   if (!pool) return forward_error(pool);
   auto family = pools_.query_pool(*pool, make_family_selector(name), timeout);
   if (!family) return forward_error(family);
-  return VolumeFamily{*pool, std::move(*family)};
+  return LocatedFamily{*pool, std::move(*family)};
 }
 
 Status ChangeExecutor::complete_intent(const std::string& encoded_intent,
@@ -213,18 +222,19 @@ Status ChangeExecutor::complete_intent(const std::string& encoded_intent,
   if (pool && !is_applied.has_value()) {
     if (Status fenced = catalog_.fence_pool(*pool, timeout); !fenced) return fenced;
   }
-  const Result<VolumeFamily> target = query_target(pool, intent.name, timeout);
+  const Result<LocatedFamily> target = query_target(pool, intent.name, timeout);
   if (!target) return forward_error(target);
 
   const std::string intent_key = make_key(kIntentPrefix, intent.name);
   Transaction completion{.expected_values = {{intent_key, encoded_intent}},
                          .writes = {{intent_key, std::nullopt}}};
   auto& entry = completion.writes[make_key(kVolumePrefix, intent.name)];
-  if (!target->contents.volumes().empty()) entry = intent.pool;
+  const bool is_in_cutover = !target->contents.moving_names().empty();
+  if (!target->contents.volumes().empty() || is_in_cutover) entry = intent.pool;
   // An update with an unknown outcome counts as not applied, because repeating it is harmless.
   const bool exists = find_volume_info(target->contents, intent.name) != nullptr;
-  if (is_applied.value_or(intent.kind ==
-                          (exists ? Change::Kind::kCreation : Change::Kind::kDeletion))) {
+  if (is_applied.value_or(!is_in_cutover && intent.kind == (exists ? Change::Kind::kCreation
+                                                                   : Change::Kind::kDeletion))) {
     completion.writes[intent.request_key] = std::to_string(std::time(nullptr));
   }
   const Result<bool> is_committed = store_.commit_transaction(completion);

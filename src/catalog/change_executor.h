@@ -5,7 +5,7 @@
 namespace pairstore {
 
 // What one pool holds of a volume and its snapshots.
-struct VolumeFamily {
+struct LocatedFamily {
   PoolLocator pool;
   proto::QueryResult contents;
 };
@@ -18,7 +18,7 @@ struct Change {
   std::string name;  // Of the volume or snapshot that command creates, updates or deletes.
   proto::Command command;
   // Only for a new volume. The argument has the remaining snapshots of its name, if any.
-  std::function<Result<PoolLocator>(const Membership&, const std::optional<VolumeFamily>&)>
+  std::function<Result<PoolLocator>(const Membership&, const std::optional<LocatedFamily>&)>
       choose_pool;
 };
 
@@ -49,10 +49,10 @@ class ChangeExecutor {
                                         Duration timeout);
   // Returns false if the change has certainly not been applied and must be attempted again.
   Result<bool> attempt_change(const Change& change, const NameState& state, Duration timeout);
-  Result<VolumeFamily> select_target(const Change& change, const NameState& state,
+  Result<LocatedFamily> select_target(const Change& change, const NameState& state,
+                                      Duration timeout);
+  Result<LocatedFamily> query_target(const Result<PoolLocator>& pool, const std::string& name,
                                      Duration timeout);
-  Result<VolumeFamily> query_target(const Result<PoolLocator>& pool, const std::string& name,
-                                    Duration timeout);
   // is_applied is the answer to the intent's command. Without one, the pool is fenced first.
   Status complete_intent(const std::string& encoded_intent, std::optional<bool> is_applied,
                          Duration timeout);

@@ -48,16 +48,19 @@ PoolGateway::~PoolGateway() {
 
 std::vector<Result<proto::QueryResult>> PoolGateway::query_pools(
     const std::vector<PoolLocator>& pools, const std::string& selector, Duration timeout) {
-  using Results = std::vector<Result<proto::QueryResult>>;
-  auto results =
-      run_task<Results>([&](Runtime&) { return send_queries(pools, selector, timeout); });
-  return results ? std::move(*results) : Results(pools.size(), forward_error(results));
+  return run_queries<proto::QueryResult>(
+      pools, [&](PoolClient& client) { return client.query_volumes(selector); }, timeout);
+}
+
+std::vector<Result<proto::MoveQueryResult>> PoolGateway::query_moves(
+    const std::vector<PoolLocator>& pools, const proto::MoveQuery& query, Duration timeout) {
+  return run_queries<proto::MoveQueryResult>(
+      pools, [&](PoolClient& client) { return client.query_move(query); }, timeout);
 }
 
 Result<proto::QueryResult> PoolGateway::query_pool(const PoolLocator& pool,
                                                    const std::string& selector, Duration timeout) {
-  return run_task<proto::QueryResult>(
-      [&](Runtime&) { return send_query(pool, selector, timeout); });
+  return std::move(query_pools({pool}, selector, timeout).front());
 }
 
 Status PoolGateway::execute_command(const PoolLocator& pool, const proto::Command& command,
@@ -106,26 +109,31 @@ Task<Result<T>> PoolGateway::call_pool(PoolLocator pool, ClientCall<T> call, Dur
                        reason.empty() ? "it is busy" : "it is offline: " + reason);
 }
 
-Task<Result<proto::QueryResult>> PoolGateway::send_query(PoolLocator pool,
-                                                         const std::string& selector,
-                                                         Duration timeout) {
-  const ClientCall<proto::QueryResult> call = [&selector](PoolClient& client) {
-    return client.query_volumes(selector);
-  };
+template <typename T>
+Task<Result<T>> PoolGateway::send_query(PoolLocator pool, ClientCall<T> call, Duration timeout) {
   auto result = co_await call_pool(pool, call, timeout);
   if (needs_new_client(result)) result = co_await call_pool(pool, call, timeout);
   co_return result;
 }
 
-Task<Result<std::vector<Result<proto::QueryResult>>>> PoolGateway::send_queries(
-    const std::vector<PoolLocator>& pools, const std::string& selector, Duration timeout) {
-  std::vector<Task<Result<proto::QueryResult>>> queries;
+template <typename T>
+Task<Result<std::vector<Result<T>>>> PoolGateway::send_queries(
+    const std::vector<PoolLocator>& pools, ClientCall<T> call, Duration timeout) {
+  std::vector<Task<Result<T>>> queries;
   queries.reserve(pools.size());
-  for (const PoolLocator& pool : pools) queries.push_back(send_query(pool, selector, timeout));
-  std::vector<Result<proto::QueryResult>> results;
+  for (const PoolLocator& pool : pools) queries.push_back(send_query(pool, call, timeout));
+  std::vector<Result<T>> results;
   results.reserve(pools.size());
   for (const auto& running_query : queries) results.push_back(co_await running_query);
   co_return results;
+}
+
+template <typename T>
+std::vector<Result<T>> PoolGateway::run_queries(const std::vector<PoolLocator>& pools,
+                                                const ClientCall<T>& call, Duration timeout) {
+  using Results = std::vector<Result<T>>;
+  auto results = run_task<Results>([&](Runtime&) { return send_queries(pools, call, timeout); });
+  return results ? std::move(*results) : Results(pools.size(), forward_error(results));
 }
 
 }  // namespace pairstore

@@ -38,6 +38,10 @@ class PoolGateway {
                                                       Duration timeout);
   Result<proto::QueryResult> query_pool(const PoolLocator& pool, const std::string& selector,
                                         Duration timeout);
+  // Like query_pools().
+  std::vector<Result<proto::MoveQueryResult>> query_moves(const std::vector<PoolLocator>& pools,
+                                                          const proto::MoveQuery& query,
+                                                          Duration timeout);
   // After a retryable error the command may still be applied.
   Status execute_command(const PoolLocator& pool, const proto::Command& command, Duration timeout);
 
@@ -58,10 +62,14 @@ class PoolGateway {
   void start_task(std::move_only_function<Task<>(Runtime&)> start);
   template <typename T>
   Task<Result<T>> call_pool(PoolLocator pool, ClientCall<T> call, Duration timeout);
-  Task<Result<proto::QueryResult>> send_query(PoolLocator pool, const std::string& selector,
-                                              Duration timeout);
-  Task<Result<std::vector<Result<proto::QueryResult>>>> send_queries(
-      const std::vector<PoolLocator>& pools, const std::string& selector, Duration timeout);
+  template <typename T>
+  Task<Result<T>> send_query(PoolLocator pool, ClientCall<T> call, Duration timeout);
+  template <typename T>
+  Task<Result<std::vector<Result<T>>>> send_queries(const std::vector<PoolLocator>& pools,
+                                                    ClientCall<T> call, Duration timeout);
+  template <typename T>
+  std::vector<Result<T>> run_queries(const std::vector<PoolLocator>& pools,
+                                     const ClientCall<T>& call, Duration timeout);
 
   std::unique_ptr<UringRuntime> runtime_;
   // These four belong to the event loop thread.

@@ -98,6 +98,10 @@ Option& Option::set_choices(const std::vector<std::string>& choices) {
 
 bool Option::is_given() const { return option_->count() > 0; }
 
+Command Command::get_subcommand(const std::string& name) {
+  return {*app_->get_subcommand(name), *invocation_};
+}
+
 Command Command::add_subcommand(const std::string& name, const std::string& description) {
   CLI::App* subcommand = app_->require_subcommand(1)->add_subcommand(name, description);
   return {*subcommand, *invocation_};

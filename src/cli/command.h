@@ -55,6 +55,7 @@ class Command {
   Command(CLI::App& app, Invocation& invocation) : app_(&app), invocation_(&invocation) {}
 
   Command add_subcommand(const std::string& name, const std::string& description);
+  Command get_subcommand(const std::string& name);
 
   // T is std::string, std::vector<std::string>, uint32_t, uint64_t or double.
   template <typename T>

@@ -9,6 +9,8 @@ void add_volume_commands(Command& root);
 void add_snapshot_commands(Command& root);
 // Adds pair, catalog and rolling-restart.
 void add_pair_commands(Command& root);
+// Adds move, and subcommands of volume and pair, which must have been added.
+void add_move_commands(Command& root);
 void add_token_commands(Command& root);
 // Adds takeover, giveback and test-alert.
 void add_failover_commands(Command& root);

@@ -12,6 +12,7 @@ namespace {
 // After a failed lookup, only the pools are asked for this long, so that a host with many volumes
 // waits once for a frozen manager.
 constexpr Duration kLookupRetryDelay = std::chrono::seconds(10);
+constexpr Duration kCutoverPollInterval = std::chrono::milliseconds(50);
 
 struct SearchState {
   Result<VolumeDescription> result;
@@ -24,6 +25,10 @@ Task<> query_pool(std::unique_ptr<PoolClient> client, PoolLocator pool, std::str
   if (contents && !contents->volumes().empty()) {
     search.result =
         VolumeDescription{pool, contents->volumes(0).id(), name, contents->volumes(0).size_bytes()};
+  } else if (contents && !contents->moving_names().empty() && !search.result) {
+    search.result =
+        make_error(ErrorCode::kMoved,
+                   "cannot find '{}' while its volume is moving; see `pairstore move list`", name);
   } else if (!contents && !search.result) {
     search.result = make_error(contents.error().code, "cannot find volume '{}': {}", name,
                                contents.error().message);
@@ -41,6 +46,17 @@ Task<Result<VolumeDescription>> ClusterClient::find_volume(std::string name) {
   if (const Status status = validate_volume_or_snapshot_name(name); !status) {
     co_return forward_error(status);
   }
+  const TimePoint start_time = runtime_.get_time();
+  Result<VolumeDescription> volume = co_await search_cluster(name);
+  while (has_moved(volume) &&
+         runtime_.get_time() - start_time < options_.control_timeout.value_or(Duration::max())) {
+    co_await sleep_for(runtime_, kCutoverPollInterval);
+    volume = co_await search_cluster(name);
+  }
+  co_return volume;
+}
+
+Task<Result<VolumeDescription>> ClusterClient::search_cluster(std::string name) {
   if (options_.locate_volume != nullptr && runtime_.get_time() >= next_lookup_time_) {
     const Result<PoolLocator> pool = co_await options_.locate_volume(runtime_, cluster_, name);
     if (pool) {

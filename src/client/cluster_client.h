@@ -45,6 +45,7 @@ class ClusterClient {
   Task<Status> close_sessions(Duration timeout = std::chrono::seconds(2));
 
  private:
+  Task<Result<VolumeDescription>> search_cluster(std::string name);
   Task<Result<VolumeDescription>> search_pools(std::vector<PoolLocator> pools, std::string name);
 
   Runtime& runtime_;

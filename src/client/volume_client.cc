@@ -10,11 +10,6 @@ namespace {
 
 constexpr size_t kMaxUnfinishedPartCount = RequestWindow::kQueueBudget / kMaxTransferSize;
 
-template <typename T>
-bool has_moved(const Result<T>& result) {
-  return !result && result.error().code == ErrorCode::kMoved;
-}
-
 class VolumeClient final : public PoolClient {
  public:
   VolumeClient(Clock& clock, std::shared_ptr<PoolClientSet> pools, const PoolLocator& pool,

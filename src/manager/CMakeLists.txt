@@ -1,1 +1,1 @@
-pairstore_add_library(manager pairstore_catalog pairstore_daemon)
+pairstore_add_library(manager pairstore_catalog pairstore_daemon pairstore_migration)

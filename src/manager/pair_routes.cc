@@ -50,6 +50,11 @@ Status check_pair_is_empty(Manager& manager, const std::vector<PoolLocator>& poo
     if (Status fenced = manager.catalog.fence_pool(pool, timeout); !fenced) return fenced;
     const auto contents = manager.pools.query_pool(pool, {}, timeout);
     if (!contents) return forward_error(contents);
+    if (!contents->moving_names().empty()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "'{}' is moving from or to pool {}; see `pairstore move list`",
+                        contents->moving_names(0), pool.get_pool().name);
+    }
     if (contents->volumes().empty()) continue;
     return make_error(ErrorCode::kFailedPrecondition,
                       "pool {} still holds '{}'; run `pairstore pair drain {}`",

@@ -34,6 +34,9 @@ Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logg
   start_job("resolve intents", kShortInterval, [&manager, intents = StoredValues()]() mutable {
     return manager.changes.resolve_abandoned_intents(intents, kPoolTimeout);
   });
+  start_job("resume moves", kShortInterval, [&manager, move_ids = std::set<uint64_t>()]() mutable {
+    return manager.moves.resume_abandoned_moves(move_ids, kPoolTimeout);
+  });
   start_job("synchronize the catalog", std::chrono::minutes(1), [&manager]() -> Status {
     const Result<Membership> membership = manager.catalog.read_membership();
     if (!membership) return forward_error(membership);

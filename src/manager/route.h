@@ -18,6 +18,7 @@ struct Route {
 std::vector<Route> list_volume_routes();
 std::vector<Route> list_snapshot_routes();
 std::vector<Route> list_pair_routes();
+std::vector<Route> list_move_routes();
 std::vector<Route> list_token_routes();
 
 // Returns the route for request, and adds the variables of its path to request.parameters.

@@ -33,6 +33,7 @@ const std::vector<Route>& get_routes() {
              list_volume_routes,
              list_snapshot_routes,
              list_pair_routes,
+             list_move_routes,
              list_token_routes,
          }) {
       std::ranges::copy(list_routes(), std::back_inserter(all_routes));

@@ -40,29 +40,14 @@ Result<SnapshotSet> parse_snapshot_set(const ApiRequest& request) {
   return snapshots;
 }
 
-Status check_common_pool(Manager& manager, const SnapshotSet& snapshots, Duration timeout) {
-  std::string first_pool_name;
-  for (const std::string& name : snapshots.volume_names()) {
-    const Result<PoolLocator> pool = manager.catalog.locate_volume(name, timeout);
-    if (!pool) return forward_error(pool);
-    if (first_pool_name.empty()) first_pool_name = pool->get_pool().name;
-    if (pool->get_pool().name == first_pool_name) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "volume '{0}' is in pool {1} but '{2}' is in pool {3}, and only one pool has "
-                      "a consistent point; handle them separately, or run `pairstore volume move "
-                      "{2} --to {1}`, and create such volumes with --beside {0}",
-                      snapshots.volume_names(0), first_pool_name, name, pool->get_pool().name);
-  }
-  return {};
-}
-
 // The pool applies command atomically and it changes no catalog entry, so one intent suffices.
 Result<ApiResponse> change_snapshot_set(Manager& manager, const ApiRequest& request,
                                         const SnapshotSet& snapshots, Change change) {
   change.name = make_snapshot_name(snapshots.volume_names(0), snapshots.name());
-  Status status = check_common_pool(manager, snapshots, request.timeout);
-  if (status) status = manager.changes.execute_change(change, request.id, request.timeout);
-  return make_status_response(status);
+  const auto& names = snapshots.volume_names();
+  const auto pool = locate_common_pool(manager, {names.begin(), names.end()}, request.timeout);
+  if (!pool) return forward_error(pool);
+  return make_status_response(manager.changes.execute_change(change, request.id, request.timeout));
 }
 
 Result<ApiResponse> create_snapshots(Manager& manager, const ApiRequest& request) {

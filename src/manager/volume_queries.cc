@@ -9,9 +9,31 @@ Result<LocatedVolume> fetch_volume(Manager& manager, const std::string& name, Du
   if (!pool) return forward_error(pool);
   const auto family = manager.pools.query_pool(*pool, make_family_selector(name), timeout);
   if (!family) return forward_error(family);
+  const Result<bool> has_moved = manager.catalog.wait_for_cutover(name, *pool, *family, timeout);
+  if (!has_moved) return forward_error(has_moved);
+  if (*has_moved) return fetch_volume(manager, name, timeout);
   const proto::VolumeInfo* info = find_volume_info(*family, name);
   if (info == nullptr) return make_missing_volume_error(name);
   return LocatedVolume{*pool, *info};
+}
+
+Result<PoolLocator> locate_common_pool(Manager& manager,
+                                       const std::vector<std::string>& volume_names,
+                                       Duration timeout) {
+  Result<PoolLocator> first_pool = make_error(ErrorCode::kInvalidArgument, "'volumes' is empty");
+  for (const std::string& name : volume_names) {
+    Result<PoolLocator> pool = manager.catalog.locate_volume(name, timeout);
+    if (!pool) return pool;
+    if (!first_pool) first_pool = pool;
+    if (pool->get_pool().name == first_pool->get_pool().name) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "volume '{0}' is in pool {1} but '{2}' is in pool {3}, and only one pool has "
+                      "a consistent point; handle them separately, or run `pairstore volume move "
+                      "{2} --to {1}`, and create such volumes with --beside {0}",
+                      volume_names.front(), first_pool->get_pool().name, name,
+                      pool->get_pool().name);
+  }
+  return first_pool;
 }
 
 Result<ApiResponse> list_pool_contents(Manager& manager, Duration timeout, bool lists_snapshots,

@@ -12,6 +12,11 @@ struct LocatedVolume {
 
 Result<LocatedVolume> fetch_volume(Manager& manager, const std::string& name, Duration timeout);
 
+// Fails unless there are volumes and one pool holds all of them.
+Result<PoolLocator> locate_common_pool(Manager& manager,
+                                       const std::vector<std::string>& volume_names,
+                                       Duration timeout);
+
 // Responds with all volumes or all snapshots, sorted by name, and an error for each silent pool.
 Result<ApiResponse> list_pool_contents(Manager& manager, Duration timeout, bool lists_snapshots,
                                        Json (*describe)(const LocatedVolume&));

@@ -49,7 +49,7 @@ bool restrict_candidates(std::vector<PoolLocator>& candidates, const PoolLocator
 
 Result<PoolLocator> choose_pool(Manager& manager, const Placement& placement, Duration timeout,
                                 const Membership& membership,
-                                const std::optional<VolumeFamily>& snapshots) {
+                                const std::optional<LocatedFamily>& snapshots) {
   auto candidates = list_candidate_pools(membership, placement.controller_name);
   if (!candidates) return forward_error(candidates);
   if (!placement.beside_name.empty()) {

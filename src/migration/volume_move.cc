@@ -137,7 +137,7 @@ class Mover {
   Task<> report_periodically() {
     while (true) {
       co_await sleep_for(context_.clock, kReportInterval);
-      // The round's own requests meet the same error.
+      // The round's own requests fail too: its snapshots are deleted, or its round is fenced.
       std::ignore = co_await context_.report_progress();
     }
   }

@@ -95,7 +95,7 @@ void Association::handle_reply(const HostRequest& request, const Result<ByteSpan
 void Association::open_session() {
   if (session_ || !host_ || subsystem_.server == nullptr) return;
   proto::OpenSession identity;
-  identity.set_instance_name("nvme");
+  identity.set_instance_name(kNvmeInstanceName);
   identity.set_incarnation(subsystem_.runtime.generate_random());
   session_ = std::make_unique<PoolSession>(
       PoolSession::Options{.clock = subsystem_.runtime,

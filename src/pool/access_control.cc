@@ -97,6 +97,19 @@ Status AccessControl::check_write(ClientId client_id, VolumeId volume_id) const 
   return claims_.check_write(*volume, get_writer(client_id, owner));
 }
 
+Status AccessControl::check_movable(const Volume& volume) const {
+  const proto::VolumeAccess access = describe_volume(volume.id());
+  for (const auto& mapping : access.mappings()) {
+    if (!sessions_.has_nvme_session(hosts_.find_by_name(mapping.host_name())->credential_id()))
+      continue;
+    return make_error(ErrorCode::kReservationConflict,
+                      "host '{}' has '{}' attached over NVMe, which cannot follow a move; "
+                      "disconnect it, or use 'pairstore volume unmap'",
+                      mapping.host_name(), volume.name());
+  }
+  return {};
+}
+
 Status AccessControl::check_follower(ClientId client_id, const proto::VolumeAccess& access) const {
   const WriterSession client = get_writer(client_id, sessions_.get_owner(client_id));
   const auto is_of_host = [&client](const auto& entry) {

@@ -34,6 +34,8 @@ class AccessControl {
                                      bool is_write) const;
   // Checks the mapping and the writer claim. Requires an open session.
   [[nodiscard]] Status check_write(ClientId client_id, VolumeId volume_id) const;
+  // Fails if a host has the volume as an NVMe namespace, which cannot follow it to another pool.
+  [[nodiscard]] Status check_movable(const Volume& volume) const;
   // Checks a client against the last access state of a volume that has moved, whose new pool does
   // not know which clients were fenced here. Requires an open session.
   [[nodiscard]] Status check_follower(ClientId client_id, const proto::VolumeAccess& access) const;

@@ -158,14 +158,14 @@ ExportTable::Operations ExportTable::begin_export(const MoveCommand& command) {
       return make_missing_volume_error(name);
     }
   }
-  if (const Status status = check_item_count(move); !status) return forward_error(status);
+  if (const Status status = check_movable(move); !status) return forward_error(status);
   exports_.push_back(std::move(move));
   return {};
 }
 
 ExportTable::Operations ExportTable::start_round(Export& move,
                                                  const MoveCommand::StartRound& command) {
-  Status status = check_item_count(move);
+  Status status = check_movable(move);
   if (status) status = catalog_.check_hidden_volume_count(move.volume_names_size());
   if (!status) return forward_error(status);
   move.set_round(move.round() + 1);
@@ -188,6 +188,7 @@ ExportTable::Operations ExportTable::commit_export(Export& move,
     return make_error(ErrorCode::kInvalidArgument, "destination_ids has {} elements instead of {}",
                       command.destination_ids_size(), volumes.size());
   }
+  if (const Status status = check_movable(move); !status) return forward_error(status);
   record_probe("move.commit_applied");
   std::vector<VolumeOperation> operations = delete_temporary_snapshots(move, {});
   for (const Volume* volume : volumes) {
@@ -256,13 +257,16 @@ std::vector<const Volume*> ExportTable::list_volumes(const Export& move) const {
   return volumes;
 }
 
-Status ExportTable::check_item_count(const Export& move) const {
-  const size_t item_count = list_volumes(move).size();
-  if (item_count <= kMaxItemsPerMove) return {};
+Status ExportTable::check_movable(const Export& move) const {
+  const std::vector<const Volume*> volumes = list_volumes(move);
+  for (const Volume* volume : volumes) {
+    if (Status status = access_.check_movable(*volume); !status) return status;
+  }
+  if (volumes.size() <= kMaxItemsPerMove) return {};
   return make_error(ErrorCode::kLimitExceeded,
                     "the move has {} volumes and snapshots, and the limit is {}; move fewer "
                     "volumes at once, or delete snapshots",
-                    item_count, kMaxItemsPerMove);
+                    volumes.size(), kMaxItemsPerMove);
 }
 
 }  // namespace pairstore

@@ -42,7 +42,7 @@ class ExportTable {
                                                           const VolumeIdList& retained_ids);
   void end_export(ExportHandle move, proto::Export::State state);
   [[nodiscard]] std::vector<const Volume*> list_volumes(const proto::Export& move) const;
-  [[nodiscard]] Status check_item_count(const proto::Export& move) const;
+  [[nodiscard]] Status check_movable(const proto::Export& move) const;
 
   VolumeCatalog& catalog_;
   const AccessControl& access_;

@@ -51,6 +51,14 @@ std::vector<ClientId> SessionTable::list_sessions(CredentialId credential_id) co
   return client_ids;
 }
 
+bool SessionTable::has_nvme_session(CredentialId credential_id) const {
+  return std::ranges::any_of(sessions_, [credential_id](const auto& entry) {
+    const Session& session = entry.second;
+    return session.owner.credential_id == credential_id && !session.is_fenced &&
+           session.instance_name == kNvmeInstanceName;
+  });
+}
+
 Status SessionTable::check_owner(ClientId client_id, CredentialId credential_id) const {
   const auto session = find_session(client_id);
   if (!session) return forward_error(session);

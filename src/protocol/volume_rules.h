@@ -89,4 +89,9 @@ inline std::unexpected<Error> make_missing_volume_error(std::string_view name) {
                     get_volume_kind(name), name);
 }
 
+template <typename T>
+bool has_moved(const Result<T>& result) {
+  return !result && result.error().code == ErrorCode::kMoved;
+}
+
 }  // namespace pairstore

@@ -1,0 +1,116 @@
+"""`volume move` and `pair drain` between the real processes of two pairs."""
+
+from typing import Callable
+
+import pytest
+
+from harness.bench_process import BenchProcess
+from harness.cluster import Cluster, JsonObject
+from harness.gateway import Gateway
+from harness.waiting import wait_until
+from harness.writer import VerifyingWriter
+
+
+@pytest.fixture
+def cluster(unstarted_cluster: Cluster) -> Cluster:
+    return unstarted_cluster.start("--pairs", 2)
+
+
+def list_moves(cluster: Cluster) -> list[JsonObject]:
+    return list(cluster.run_json("move", "list")["moves"])
+
+
+def get_pool(cluster: Cluster, volume: str) -> str:
+    return str(cluster.run_json("volume", "show", volume)["pool"])
+
+
+def start_slow_move(cluster: Cluster, bandwidth: str) -> JsonObject:
+    move = cluster.run_json(
+        "volume", "move", "data", "--to", "pair1-a", "--max-bandwidth", bandwidth, "--no-wait"
+    )
+    wait_until(lambda: all(entry["total_bytes"] for entry in list_moves(cluster)), "it copies")
+    return move
+
+
+def test_verified_load_follows_repeated_moves(cluster: Cluster) -> None:
+    volumes = [cluster.create_volume(name, "32M") for name in ("data", "log")]
+    with BenchProcess(cluster, *volumes, hosts=2, read_fraction=0.3, duration="10m") as bench:
+        for pair in ("pair1", "pair0", "pair1"):
+            move = cluster.run_json("volume", "move", *volumes, "--to", pair)
+            assert move["state"] == "finished" and move["destination"].startswith(pair)
+            assert {get_pool(cluster, name) for name in volumes} == {move["destination"]}
+        bench.stop()
+
+
+def test_move_survives_kills_of_both_owners_and_the_manager(
+    cluster: Cluster, start_gateway: Callable[..., Gateway]
+) -> None:
+    writer = VerifyingWriter(start_gateway(cluster.create_volume("data")).connect("data"))
+    snapshots = {}
+    for name in ("first", "second"):
+        writer.write_batch(400)
+        cluster.run("snapshot", "create", name, "--volume", "data")
+        snapshots[f"data@{name}"] = bytes(writer.expected_contents)
+    attached_snapshot = start_gateway("data@first").connect("data@first")
+    writer.start_load()
+    move = start_slow_move(cluster, "1M")
+    for node in ("pair0-a", "pair1-a", "manager"):
+        cluster.run_dev("kill", node)
+        writer.wait_for_progress()
+    cluster.run_dev("start", "manager")
+    wait_until(lambda: not list_moves(cluster), "the move ends", timeout=180)
+    assert get_pool(cluster, "data") == move["destination"]
+
+    cluster.run_dev("kill", "manager")
+    writer.wait_for_progress()
+    writer.verify_contents()
+    handles = [attached_snapshot, start_gateway("data@second").connect("data@second")]
+    for handle, expected in zip(handles, snapshots.values()):
+        assert handle.pread(len(expected), 0) == expected
+
+
+def test_cancelled_move_frees_the_destination(
+    cluster: Cluster, start_gateway: Callable[..., Gateway]
+) -> None:
+    writer = VerifyingWriter(start_gateway(cluster.create_volume("data")).connect("data"))
+    writer.write_batch(1000)
+    move = start_slow_move(cluster, "64K")
+    wait_until(lambda: cluster.get_pools("pair1-a")[0]["used_bytes"], "the copy uses space")
+    assert cluster.run_json("volume", "move", "data", "--to=pair1", "--no-wait")["id"] == move["id"]
+    cluster.run("move", "cancel", "data")
+    cluster.wait_for_pools("pair1-a", used_bytes=0)
+    assert not list_moves(cluster) and get_pool(cluster, "data") == move["source"]
+    writer.verify_contents()
+
+
+def test_drain_keeps_snapshot_groups_together_and_idle_hosts_attached(
+    cluster: Cluster, start_gateway: Callable[..., Gateway]
+) -> None:
+    for name in ("data", "log", "deleted"):
+        cluster.create_volume(name)
+    cluster.run("snapshot", "create", "both", "--volume", "data", "--volume", "log")
+    cluster.run("snapshot", "create", "kept", "--volume", "deleted")
+    cluster.run("volume", "delete", "deleted")
+    writer = VerifyingWriter(start_gateway("data").connect("data"))
+    writer.write_batch()
+    assert "moved data,log to pool pair1" in cluster.run("pair", "drain", "pair0").stdout
+    cluster.run("pair", "remove", "pair0")
+    for node in ("pair0-a-watchdog", "pair0-b-watchdog", "pair0-a", "pair0-b"):
+        cluster.run_dev("kill", node)
+    writer.verify_contents()
+    assert len(cluster.run_json("snapshot", "list")["snapshots"]) == 3
+    assert "last active pair" in cluster.run("pair", "drain", "pair1", expected_status=1).stderr
+
+
+def test_invalid_moves_are_explained(cluster: Cluster) -> None:
+    cluster.create_volume("data")
+    cluster.create_volume("other", controller="pair0-b")
+    for arguments, message in (
+        ("volume move absent --to pair1", "does not exist"),
+        ("volume move data --to nowhere", "not an active pair"),
+        ("volume move data --to pair0", "already in pool"),
+        ("volume move data other --to pair1", "handle them separately"),
+        ("volume move data@old --to pair1", "is invalid"),
+        ("move cancel data", "no pool reports a move"),
+    ):
+        assert message in cluster.run(*arguments.split(), expected_status=1).stderr

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "client/volume_client.h"
+#include "migration/volume_move.h"
+#include "simulation/simulator/request_history.h"
+
+namespace pairstore::simulation {
+
+// Has its own ClusterConfig, so a host that starts with one pair knows no other.
+struct SimulatedPair {
+  SimulatedPair(World& world, const std::string& name, uint64_t capacity_bytes);
+
+  [[nodiscard]] PoolLocator get_pool() const { return {.cluster = &config}; }
+  SimulatedController& get_owner();
+
+  ClusterConfig config;
+  std::deque<SimulatedShelf> shelves;
+  std::deque<SimulatedController> controllers;
+  PoolClient* administrator = nullptr;
+};
+
+// Three pairs, and hosts whose requests are checked for linearizability.
+class MoveCluster {
+ public:
+  static constexpr uint32_t kSectorCount = (2 * kMiB / kSectorSize) + 3;  // Of each volume.
+
+  explicit MoveCluster(uint64_t seed = 1, uint64_t last_pair_capacity = 64 * kMiB);
+
+  // Creates a volume in the first pair.
+  VolumeId add_volume(const std::string& name, uint64_t size_bytes = kSectorCount * kSectorSize);
+  Status execute_command(size_t pair_index, const proto::Command& command);
+  Status take_snapshot(size_t pair_index, const std::string& volume_name, const std::string& name);
+  proto::QueryResult list_volumes(size_t pair_index, const std::string& selector = "");
+  SectorValues read_contents(size_t pair_index, const std::string& name);
+  uint64_t get_settled_used_bytes(size_t pair_index);
+
+  // Returns the client of a new host that knows only one pair.
+  PoolClient& add_host(VolumeId volume_id, const PoolClientOptions& options = {},
+                       size_t pair_index = 0);
+  // These record their requests in the history, and expect each to succeed.
+  void write_randomly(PoolClient& client, VolumeId volume_id, int request_count);
+  void start_load(PoolClient& client, VolumeId volume_id, Duration max_think_time);
+  void stop_load_and_check_history();
+
+  Move begin_move(size_t source_index, size_t destination_index, std::vector<std::string> names,
+                  uint64_t max_bytes_per_second = 0);
+  // Like a manager: repeats run_move() until the move has ended, and finishes it.
+  Result<proto::MoveProgress> complete_move(const Move& move);
+  // Expects no volume, hidden volume, unfinished move or used block.
+  void expect_empty_pool(size_t pair_index);
+
+  World world;
+  Process& operator_process = world.add_process("operator");
+  std::deque<SimulatedPair> pairs;
+  Duration longest_pause{};  // Between two completions of the load's writes.
+
+ private:
+  Task<> run_load(PoolClient& client, VolumeId volume_id, Duration max_think_time);
+  Task<> send_read(PoolClient& client, SectorRange range);
+  Task<> send_write(PoolClient& client, SectorRange range);
+  SectorRange draw_range(VolumeId volume_id);
+
+  RequestHistory history_{world};
+  uint64_t last_value_ = 0;
+  Duration last_write_time_{};
+  bool is_load_stopped_ = false;
+  std::vector<Task<>> load_tasks_;
+};
+
+}  // namespace pairstore::simulation
