@@ -42,7 +42,7 @@ bool run_seed_range(const Options& options) {
 }
 
 void define_options(CLI::App& app, Options& options) {
-  static const std::map<std::string, Mutation> kMutations{
+  static const std::map<std::string, Mutation> mutations_by_name{
       {"shelf-epoch-check", Mutation::kSkipShelfEpochCheck},
       {"mirror-wait", Mutation::kSkipMirrorWait},
       {"duplicate-table", Mutation::kSkipDuplicateTable},
@@ -57,9 +57,10 @@ void define_options(CLI::App& app, Options& options) {
   app.add_option("--jobs", options.job_count, "Number of processes")->check(CLI::Range(1, 1024));
   app.add_flag("--probes", options.prints_probes, "Print how many seeds reached each probe");
   app.add_option_function<std::string>(
-         "--without", [&](const std::string& name) { options.mutation = kMutations.at(name); },
+         "--without",
+         [&](const std::string& name) { options.mutation = mutations_by_name.at(name); },
          "Remove one safety mechanism")
-      ->check(CLI::IsMember(kMutations));
+      ->check(CLI::IsMember(mutations_by_name));
 }
 
 }  // namespace
