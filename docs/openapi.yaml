@@ -67,6 +67,9 @@ paths:
     delete:
       summary: Delete a volume and keep its snapshots
       x-role: administrator
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: '#/components/schemas/Force'}}}
       responses:
         '200':
           description: Success
@@ -78,7 +81,7 @@ paths:
       - $ref: '#/components/parameters/RequestTimeout'
     get:
       summary: Tell a host where to find a volume or VOLUME@SNAPSHOT
-      x-role: read-only
+      x-role: host
       responses:
         '200':
           description: Success
@@ -132,6 +135,129 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/hosts/{host}:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/Host'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    put:
+      summary: Map a volume or VOLUME@SNAPSHOT to a host
+      x-role: administrator
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewMapping'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Revoke a mapping
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/shared:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    put:
+      summary: Set whether several hosts may write a volume
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Sharing'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/writer:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    put:
+      summary: Fence the writing host, and give the writer claim to another
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Writer'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/hosts:
+    parameters:
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    get:
+      summary: List the registered hosts
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/HostList'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      summary: Register a host, whose host file `pairstore host export` then writes
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewHost'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Host'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/hosts/{name}:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+    get:
+      summary: Show a host
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Host'}}}
+        default: {$ref: '#/components/responses/Error'}
+    patch:
+      summary: Change the NVMe identity of a host
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NvmeIdentity'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Host'}}}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      summary: Revoke a host and remove its mappings
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/hosts/{name}/credential:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+    post:
+      summary: Replace the credential of a host
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Host'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/snapshots:
     parameters:
       - $ref: '#/components/parameters/RequestTimeout'
@@ -164,7 +290,7 @@ paths:
       x-role: administrator
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/SnapshotSet'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/Restoration'}}}
       responses:
         '200':
           description: Success
@@ -317,6 +443,7 @@ components:
     bearerToken: {type: http, scheme: bearer}
   parameters:
     Name: {name: name, in: path, required: true, schema: {type: string}}
+    Host: {name: host, in: path, required: true, schema: {type: string}}
     RequestTimeout:
       name: Request-Timeout
       in: header
@@ -353,7 +480,7 @@ components:
       properties:
         method: {type: string}
         path: {type: string}
-        role: {type: string, enum: [anonymous, read-only, administrator]}
+        role: {type: string, enum: [anonymous, host, read-only, administrator]}
     RouteList:
       type: object
       additionalProperties: false
@@ -370,13 +497,16 @@ components:
     Volume:
       type: object
       additionalProperties: false
-      required: [name, size_bytes, used_bytes, pool, home_owner, limits]
+      required: [name, size_bytes, used_bytes, pool, home_owner, hosts, shared, writer, limits]
       properties:
         name: {type: string}
         size_bytes: {type: integer, format: int64, minimum: 0}
         used_bytes: {type: integer, format: int64, minimum: 0}
         pool: {type: string}
         home_owner: {type: string}
+        hosts: {type: array, items: {$ref: '#/components/schemas/Mapping'}}
+        shared: {type: boolean}
+        writer: {type: string, description: 'The host that has the writer claim, or empty'}
         limits: {$ref: '#/components/schemas/Limits'}
     VolumeList:
       type: object
@@ -434,7 +564,74 @@ components:
         name: {type: string}
         size_bytes: {type: integer, format: int64, minimum: 0}
         controller: {type: string, description: 'A home owner, pair or pool to use'}
+        shared: {type: boolean}
         beside: {type: string, description: 'A volume whose pool to use'}
+    Force:
+      type: object
+      additionalProperties: false
+      properties:
+        force: {type: boolean, description: 'Fence a registered host that is writing'}
+    Restoration:
+      type: object
+      additionalProperties: false
+      required: [name, volumes]
+      properties:
+        name: {type: string}
+        volumes: {type: array, items: {type: string}}
+        force: {type: boolean}
+    Mapping:
+      type: object
+      additionalProperties: false
+      required: [name, read_only]
+      properties:
+        name: {type: string}
+        read_only: {type: boolean}
+    NewMapping:
+      type: object
+      additionalProperties: false
+      properties:
+        read_only: {type: boolean}
+    Sharing:
+      type: object
+      additionalProperties: false
+      required: [shared]
+      properties:
+        shared: {type: boolean}
+    Writer:
+      type: object
+      additionalProperties: false
+      required: [host]
+      properties:
+        host: {type: string, description: 'Empty frees the claim'}
+    Host:
+      type: object
+      additionalProperties: false
+      required: [name, credential_id, nqn, allow_nqn_alone]
+      properties:
+        name: {type: string}
+        credential_id: {type: string, description: 'Not a secret'}
+        nqn: {type: string}
+        allow_nqn_alone: {type: boolean}
+    HostList:
+      type: object
+      additionalProperties: false
+      required: [hosts]
+      properties:
+        hosts: {type: array, items: {$ref: '#/components/schemas/Host'}}
+    NewHost:
+      type: object
+      additionalProperties: false
+      required: [name]
+      properties:
+        name: {type: string}
+        nqn: {type: string}
+        allow_nqn_alone: {type: boolean}
+    NvmeIdentity:
+      type: object
+      additionalProperties: false
+      properties:
+        nqn: {type: string}
+        allow_nqn_alone: {type: boolean}
     NewSize:
       type: object
       additionalProperties: false

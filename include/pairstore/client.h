@@ -10,6 +10,7 @@
 #include <span>
 #include <string>
 
+#include "pairstore/attach_mode.h"
 #include "pairstore/error.h"
 
 namespace pairstore {
@@ -63,10 +64,12 @@ class Cluster {
  public:
   virtual ~Cluster() = default;
 
-  [[nodiscard]] virtual Result<std::unique_ptr<Volume>> open_volume(const std::string& name) = 0;
+  // The writer claim is released when the Cluster and all its volumes have been destroyed.
+  [[nodiscard]] virtual Result<std::unique_ptr<Volume>> open_volume(
+      const std::string& name, AttachMode mode = AttachMode::kDefault) = 0;
 };
 
-// Reads the cluster file at config_path, and its secret file. Does not connect yet.
+// Reads the host file or the cluster file at config_path. Does not connect yet.
 [[nodiscard]] Result<std::unique_ptr<Cluster>> open_cluster(const std::string& config_path,
                                                             const ClientOptions& options = {});
 

@@ -1,2 +1,2 @@
 pairstore_add_library(api pairstore_protocol nlohmann_json::nlohmann_json PkgConfig::httplib
-                      OpenSSL::SSL Threads::Threads)
+                      pairstore_tls Threads::Threads)

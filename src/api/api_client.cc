@@ -1,6 +1,7 @@
 #include "api/api_client.h"
 
 #include "api/http_transport.h"
+#include "config/tls_config.h"
 #include "config/units.h"
 
 namespace pairstore {
@@ -15,17 +16,18 @@ Result<ApiResponse> send_to_manager(const ClusterConfig& config, const ManagerCo
   httplib::Request message;
   message.method = request.method;
   message.path = request.path;
-  message.set_header("Authorization", "Bearer " + derive_administrator_token(config));
+  message.set_header("Authorization", "Bearer " + derive_token(config.principal, config.secret));
   message.set_header(kTimeoutHeader, format_duration(request.timeout));
   if (request.method != "GET") {
     message.set_header(kRequestIdHeader, request.id);
     message.set_header("Content-Type", kJsonContentType);
     message.body = format_json(request.body);
   }
-  httplib::Result result = create_http_client(manager.address, {}, timeout)->send(message);
+  const Address address = add_tls_options(config, manager.name, manager.address);
+  httplib::Result result = create_http_client(address, timeout)->send(message);
   if (result) return ApiResponse{.status = result->status, .body = std::move(result->body)};
   return make_error(ErrorCode::kUnavailable, "{} at {}: {}", manager.name,
-                    manager.address.to_string(), httplib::to_string(result.error()));
+                    manager.address.to_string(), describe_http_error(result.error()));
 }
 
 }  // namespace

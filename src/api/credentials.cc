@@ -1,9 +1,10 @@
 #include "api/credentials.h"
 
 #include <fmt/format.h>
-#include <openssl/hmac.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
+
+#include "protocol/principal.h"
 
 namespace pairstore {
 namespace {
@@ -20,12 +21,14 @@ const unsigned char* get_bytes(std::string_view text) {
 
 }  // namespace
 
-std::string derive_administrator_token(const ClusterConfig& config) {
-  constexpr std::string_view kLabel = "pairstore administrator token v1";
-  Digest digest{};
-  PAIRSTORE_CHECK(HMAC(EVP_sha256(), config.secret.data(), config.secret.size(), get_bytes(kLabel),
-                       kLabel.size(), digest.data(), nullptr) != nullptr);
-  return format_hex(digest);
+std::string derive_token(const Principal& principal, std::string_view handshake_key) {
+  const char* label =
+      principal.is_administrator() ? "pairstore administrator token v1" : "pairstore host token v1";
+  const Bytes digest = compute_hmac_sha256(handshake_key, view_as_bytes(label));
+  std::string token = format_hex({get_bytes(view_as_text(digest)), digest.size()});
+  if (principal.is_administrator()) return token;
+  return principal.host_name + kHostTokenSeparator + format_credential_id(principal.credential_id) +
+         kHostTokenSeparator + token;
 }
 
 std::string hash_token(std::string_view token) {

@@ -6,17 +6,11 @@
 
 namespace pairstore {
 
-// Paths of PEM files.
-struct TlsFiles {
-  std::string authority_certificate;
-  std::string certificate;  // Optional for a client.
-  std::string private_key;
+inline constexpr char kHostTokenSeparator = '+';
 
-  [[nodiscard]] bool is_enabled() const { return !authority_certificate.empty(); }
-};
-
-// Returns the bearer token that every holder of the cluster secret can compute.
-std::string derive_administrator_token(const ClusterConfig& config);
+// Returns the bearer token that every holder of principal's handshake key can compute. That of a
+// registered host starts with its name and its credential ID.
+std::string derive_token(const Principal& principal, std::string_view handshake_key);
 // Returns the SHA-256 of token, in hexadecimal.
 std::string hash_token(std::string_view token);
 std::string generate_random_hex(size_t byte_count);

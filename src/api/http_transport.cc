@@ -1,28 +1,42 @@
 #include "api/http_transport.h"
 
+#include "config/tls_config.h"
+#include "tls/tls_contexts.h"
+
 namespace pairstore {
 
-Result<std::unique_ptr<httplib::Server>> create_http_server(const TlsFiles& tls_files) {
-  if (!tls_files.is_enabled()) return std::make_unique<httplib::Server>();
-  auto server = std::make_unique<httplib::SSLServer>(tls_files.certificate.c_str(),
-                                                     tls_files.private_key.c_str());
-  if (server->is_valid()) return server;
-  return make_error(ErrorCode::kInvalidArgument, "cannot load certificate {} with private key {}",
-                    tls_files.certificate, tls_files.private_key);
+Result<std::unique_ptr<httplib::Server>> create_http_server(const Address& address) {
+  if (!address.tls) return std::make_unique<httplib::Server>();
+  Status status;
+  auto server = std::make_unique<httplib::SSLServer>([&](SSL_CTX& context) {
+    status = present_certificate(context, *address.tls);
+    return status.has_value();
+  });
+  if (!status) return forward_error(status);
+  return server;
 }
 
-std::unique_ptr<httplib::Client> create_http_client(const Address& address,
-                                                    const TlsFiles& tls_files, Duration timeout) {
-  auto client = std::make_unique<httplib::Client>(
-      (tls_files.is_enabled() ? "https://" : "http://") + address.to_string(),
-      tls_files.certificate, tls_files.private_key);
-  client->set_ca_cert_path(tls_files.authority_certificate);
+std::unique_ptr<httplib::Client> create_http_client(const Address& address, Duration timeout) {
+  auto client = std::make_unique<httplib::Client>((address.tls ? "https://" : "http://") +
+                                                  address.to_string());
+  if (address.tls) {
+    // OpenSSL verifies in the handshake instead. The library would trust the system's authorities.
+    client->enable_server_certificate_verification(false);
+    require_certificate(*client->ssl_context(), *address.tls);
+  }
   client->set_tcp_nodelay(true);
   client->set_url_encode(false);
   client->set_connection_timeout(std::min(timeout, kHttpConnectTimeout));
   client->set_read_timeout(timeout);
   client->set_write_timeout(timeout);
   return client;
+}
+
+std::string describe_http_error(httplib::Error error) {
+  const std::string tls_reason = take_openssl_error();
+  if (error != httplib::Error::SSLConnection) return httplib::to_string(error);
+  return fmt::format("TLS failed: {} (if a certificate has expired, {})", tls_reason,
+                     kCertificateAdvice);
 }
 
 }  // namespace pairstore

@@ -11,9 +11,10 @@ namespace pairstore {
 
 inline constexpr Duration kHttpConnectTimeout = std::chrono::seconds(2);
 
-// With empty tls_files, these use plain HTTP.
-Result<std::unique_ptr<httplib::Server>> create_http_server(const TlsFiles& tls_files);
-std::unique_ptr<httplib::Client> create_http_client(const Address& address,
-                                                    const TlsFiles& tls_files, Duration timeout);
+// These use HTTPS if address has TlsOptions.
+Result<std::unique_ptr<httplib::Server>> create_http_server(const Address& address);
+std::unique_ptr<httplib::Client> create_http_client(const Address& address, Duration timeout);
+
+std::string describe_http_error(httplib::Error error);
 
 }  // namespace pairstore

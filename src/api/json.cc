@@ -37,6 +37,13 @@ std::optional<uint64_t> ObjectReader::read_count(const std::string& key) {
   return member->get<uint64_t>();
 }
 
+std::optional<bool> ObjectReader::read_boolean(const std::string& key) {
+  const Json* member =
+      find_member(key, "true or false", [](const Json& value) { return value.is_boolean(); });
+  if (member == nullptr) return std::nullopt;
+  return member->get<bool>();
+}
+
 Status ObjectReader::check_keys(std::initializer_list<std::string> required_keys) const {
   if (!status_) return status_;
   for (const auto& member : object_.items()) {

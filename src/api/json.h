@@ -24,6 +24,7 @@ class ObjectReader {
   std::string read_string(const std::string& key);
   std::vector<std::string> read_strings(const std::string& key);
   std::optional<uint64_t> read_count(const std::string& key);
+  std::optional<bool> read_boolean(const std::string& key);
 
   // Returns the first error, or reports an unread member or a missing one of required_keys.
   Status check_keys(std::initializer_list<std::string> required_keys = {}) const;

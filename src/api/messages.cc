@@ -57,17 +57,21 @@ Result<Json> parse_response(const ApiResponse& response) {
                     reader.read_string("message"));
 }
 
-std::string make_resource_path(std::string_view collection, std::string_view name,
-                               std::string_view suffix) {
-  std::string path = fmt::format("/v1/{}/", collection);
-  for (const char character : name) {
+std::string encode_path_segment(std::string_view text) {
+  std::string path;
+  for (const char character : text) {
     if (absl::ascii_isalnum(character) || std::string_view("-._@").contains(character)) {
       path += character;
     } else {
       path += fmt::format("%{:02X}", static_cast<unsigned char>(character));
     }
   }
-  return path.append(suffix);
+  return path;
+}
+
+std::string make_resource_path(std::string_view collection, std::string_view name,
+                               std::string_view suffix) {
+  return fmt::format("/v1/{}/{}{}", collection, encode_path_segment(name), suffix);
 }
 
 }  // namespace pairstore

@@ -23,6 +23,7 @@ struct ApiRequest {
   Duration timeout = kDefaultApiTimeout;  // For each answer of a pool.
   // Set by the server: the query parameters and the variables in the route's path.
   std::map<std::string, std::string> parameters;
+  std::string host_name;  // Set by the server if the client is a registered host.
 };
 
 struct ApiResponse {
@@ -36,6 +37,7 @@ ApiResponse make_error_response(const Error& error);
 // Reverses the two functions above.
 Result<Json> parse_response(const ApiResponse& response);
 
+std::string encode_path_segment(std::string_view text);
 // Returns /v1/COLLECTION/NAME followed by suffix, with name percent-encoded.
 std::string make_resource_path(std::string_view collection, std::string_view name,
                                std::string_view suffix = "");

@@ -3,6 +3,8 @@
 #include "api/http_transport.h"
 #include "api/messages.h"
 #include "catalog/key_value_store.h"
+#include "config/tls_config.h"
+#include "tls/tls_contexts.h"
 
 namespace pairstore {
 namespace {
@@ -47,10 +49,14 @@ Result<TransactionReply> parse_reply(const std::string& text) try {
 
 class EtcdStore final : public KeyValueStore {
  public:
-  EtcdStore(std::vector<EtcdMemberConfig> members, TlsFiles tls_files)
-      : members_(std::move(members)),
-        tls_files_(std::move(tls_files)),
-        idle_clients_(members_.size()) {}
+  EtcdStore(const ClusterConfig& config, const std::string& manager_name)
+      : members_(config.etcd_members),
+        identity_(get_tls_options(config, manager_name)),
+        idle_clients_(members_.size()) {
+    for (EtcdMemberConfig& member : members_) {
+      member.address = add_tls_options(config, member.name, member.address);
+    }
+  }
 
   Result<std::vector<StoredValue>> read_keys(const std::vector<std::string>& keys) override {
     Json request;
@@ -125,33 +131,39 @@ class EtcdStore final : public KeyValueStore {
   }
 
   Result<TransactionReply> send_to_member(size_t index, const std::string& body) {
-    std::unique_ptr<httplib::Client> client = acquire_client(index);
-    const httplib::Result result = client->Post("/v3/kv/txn", body, kJsonContentType);
+    Result<std::unique_ptr<httplib::Client>> client = acquire_client(index);
+    if (!client) return forward_error(client);
+    const httplib::Result result = (*client)->Post("/v3/kv/txn", body, kJsonContentType);
     if (const std::scoped_lock lock(mutex_); result) {
-      idle_clients_[index].push_back(std::move(client));
+      idle_clients_[index].push_back(std::move(*client));
     } else {
       idle_clients_[index].clear();
-      return make_error(ErrorCode::kUnavailable, "{}", httplib::to_string(result.error()));
+      return make_error(ErrorCode::kUnavailable, "{}", describe_http_error(result.error()));
     }
     if (result->status == 200) return parse_reply(result->body);
     return make_error(ErrorCode::kUnavailable, "HTTP status {}: {:.200}", result->status,
                       result->body);
   }
 
-  std::unique_ptr<httplib::Client> acquire_client(size_t index) {
+  Result<std::unique_ptr<httplib::Client>> acquire_client(size_t index) {
     std::unique_ptr<httplib::Client> client;
     if (const std::scoped_lock lock(mutex_); !idle_clients_[index].empty()) {
       client = std::move(idle_clients_[index].back());
       idle_clients_[index].pop_back();
       return client;
     }
-    client = create_http_client(members_[index].address, tls_files_, kMemberTimeout);
+    client = create_http_client(members_[index].address, kMemberTimeout);
     client->set_keep_alive(true);
+    if (SSL_CTX* context = client->ssl_context()) {
+      if (auto status = present_certificate(*context, identity_); !status) {
+        return forward_error(status);
+      }
+    }
     return client;
   }
 
-  const std::vector<EtcdMemberConfig> members_;
-  const TlsFiles tls_files_;
+  std::vector<EtcdMemberConfig> members_;
+  const TlsOptions identity_;
   std::atomic<size_t> preferred_index_ = 0;
   std::mutex mutex_;
   // By member. There is at most one for each calling thread.
@@ -160,9 +172,9 @@ class EtcdStore final : public KeyValueStore {
 
 }  // namespace
 
-std::unique_ptr<KeyValueStore> create_etcd_store(std::vector<EtcdMemberConfig> members,
-                                                 TlsFiles tls_files) {
-  return std::make_unique<EtcdStore>(std::move(members), std::move(tls_files));
+std::unique_ptr<KeyValueStore> create_etcd_store(const ClusterConfig& config,
+                                                 const std::string& manager_name) {
+  return std::make_unique<EtcdStore>(config, manager_name);
 }
 
 }  // namespace pairstore

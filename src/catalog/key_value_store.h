@@ -50,9 +50,9 @@ class KeyValueStore {
   }
 };
 
-// Uses the JSON gateway of whichever member answers.
-std::unique_ptr<KeyValueStore> create_etcd_store(std::vector<EtcdMemberConfig> members,
-                                                 TlsFiles tls_files);
+// Uses the JSON gateway of whichever member answers. With TLS, presents the manager's certificate.
+std::unique_ptr<KeyValueStore> create_etcd_store(const ClusterConfig& config,
+                                                 const std::string& manager_name);
 std::unique_ptr<KeyValueStore> create_memory_store();
 
 }  // namespace pairstore

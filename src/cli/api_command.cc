@@ -7,7 +7,8 @@
 namespace pairstore {
 
 Result<Json> ApiCaller::send_request(std::string method, std::string path, Json body) const {
-  const auto send = config.managers.empty() ? handle_request_locally : send_api_request;
+  const bool is_local = config.managers.empty() || !config.principal.is_administrator();
+  const auto send = is_local ? handle_request_locally : send_api_request;
   return send(config, {.method = std::move(method),
                        .path = std::move(path),
                        .body = std::move(body),

@@ -7,7 +7,7 @@
 namespace pairstore {
 
 struct ApiCaller {
-  // Without managers in the cluster file, this process handles the request.
+  // Without managers in the cluster file, or with a host file, this process handles the request.
   Result<Json> send_request(std::string method, std::string path, Json body = Json::object()) const;
 
   const ClusterConfig& config;

@@ -13,23 +13,55 @@ struct AttachArguments {
   std::vector<std::string> volume_names;
   std::string socket_path;
   std::string device_path;
+  bool is_read_only = false;
+  bool is_forced = false;
+
+  [[nodiscard]] AttachMode get_mode() const {
+    if (is_read_only) return AttachMode::kReadOnly;
+    return is_forced ? AttachMode::kForced : AttachMode::kDefault;
+  }
 };
 
-Result<std::vector<VolumeDescription>> find_volumes(const ClusterConfig& cluster,
-                                                    const std::vector<std::string>& names) {
+struct ClaimResult {
+  std::vector<VolumeDescription> volumes;  // Those that precede the first error.
+  Status status;
+};
+
+// Takes the writer claims in temporary sessions. They stay with this host if keeps_claims.
+ClaimResult claim_volumes(const ClusterConfig& cluster, const std::set<std::string>& names,
+                          AttachMode mode, bool keeps_claims) {
   const auto runtime = UringRuntime::create();
-  if (!runtime) return forward_error(runtime);
-  ClusterClient client(**runtime, cluster, {.locate_volume = locate_volume_with_manager});
-  std::vector<VolumeDescription> volumes;
-  for (const std::string& name : std::set(names.begin(), names.end())) {
-    const auto volume = (*runtime)->run_task(client.find_volume(name));
-    if (!volume) return forward_error(volume);
-    volumes.push_back(*volume);
+  if (!runtime) return {.status = forward_error(runtime)};
+  ClusterClientOptions options{.locate_volume = locate_volume_with_manager};
+  options.pool_options = {.request_timeout = options.control_timeout,
+                          .keeps_claims = keeps_claims,
+                          .is_logging_enabled = false};
+  ClusterClient client(**runtime, cluster, options);
+  ClaimResult result;
+  for (const std::string& name : names) {
+    const auto volume = (*runtime)->run_task(client.attach_volume(name, mode));
+    if (!volume) {
+      result.status = forward_error(volume);
+      break;
+    }
+    result.volumes.push_back(*volume);
   }
-  return volumes;
+  std::ignore = (*runtime)->run_task(client.close_sessions());
+  return result;
+}
+
+void release_volumes(const ClusterConfig& cluster, std::span<const VolumeDescription> volumes) {
+  std::set<std::string> names;
+  for (const VolumeDescription& volume : volumes) {
+    if (!volume.is_read_only) names.insert(volume.name);
+  }
+  claim_volumes(cluster, names, AttachMode::kDefault, /*keeps_claims=*/false);
 }
 
 Status attach_volumes(const ClusterConfig& cluster, const AttachArguments& arguments) {
+  if (arguments.is_read_only && arguments.is_forced) {
+    return make_error(ErrorCode::kInvalidArgument, "--read-only fences no host; omit --force");
+  }
   std::optional<KernelDevice> device;
   if (!arguments.device_path.empty()) {
     if (arguments.volume_names.size() != 1) {
@@ -42,10 +74,15 @@ Status attach_volumes(const ClusterConfig& cluster, const AttachArguments& argum
     device = std::move(*result);
   }
   // Precedes the gateway's signal handling, so that a signal interrupts a wait for an offline pool.
-  const auto volumes = find_volumes(cluster, arguments.volume_names);
-  if (!volumes) return forward_error(volumes);
-  return device ? run_device_gateway(volumes->front(), *device)
-                : run_socket_gateway(*volumes, arguments.socket_path);
+  auto [volumes, status] =
+      claim_volumes(cluster, {arguments.volume_names.begin(), arguments.volume_names.end()},
+                    arguments.get_mode(), /*keeps_claims=*/true);
+  if (status) {
+    status = device ? run_device_gateway(volumes.front(), *device)
+                    : run_socket_gateway(volumes, arguments.socket_path);
+  }
+  if (!status) release_volumes(cluster, volumes);
+  return status;
 }
 
 }  // namespace
@@ -61,6 +98,9 @@ void add_attach_command(Command& root) {
                           "Unix socket to create, for nbd+unix:///VOLUME?socket=PATH"),
        command.add_option("--device", arguments->device_path,
                           "Block device for one volume, such as /dev/nbd0")});
+  command.add_flag("--read-only", arguments->is_read_only,
+                   "Only read, also while another host writes");
+  command.add_flag("--force", arguments->is_forced, "Fence the host that writes the volumes now");
   command.set_cluster_action(
       [arguments](const ClusterConfig& cluster) { return attach_volumes(cluster, *arguments); });
 }

@@ -4,7 +4,6 @@
 #include <charconv>
 #include <cmath>
 
-#include "config/config_file.h"
 #include "config/units.h"
 #include "uring/uring_runtime.h"
 
@@ -174,14 +173,14 @@ void Command::set_action(Action action) {
       [invocation = invocation_, action = std::move(action)] { invocation->action = action; });
 }
 
-void Command::set_cluster_action(ClusterAction action) {
+void Command::set_cluster_action(ClusterAction action, AuthorityCertificate authority) {
   add_config_option(*app_, invocation_->config_path);
-  app_->callback([invocation = invocation_, action = std::move(action)] {
+  app_->callback([invocation = invocation_, action = std::move(action), authority] {
     if (invocation->config_path.empty()) {
       throw CLI::ValidationError("no cluster file; pass --config FILE or set PAIRSTORE_CONFIG");
     }
-    invocation->action = [invocation, action]() -> Status {
-      const Result<ClusterConfig> config = load_cluster_config(invocation->config_path);
+    invocation->action = [invocation, action, authority]() -> Status {
+      const Result<ClusterConfig> config = load_cluster_config(invocation->config_path, authority);
       return config ? action(*config) : forward_error(config);
     };
   });

@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "base/task.h"
-#include "config/cluster_config.h"
+#include "config/config_file.h"
 #include "io/runtime.h"
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
@@ -74,7 +74,8 @@ class Command {
 
   void set_action(Action action);
   // Also adds --config and PAIRSTORE_CONFIG, and loads that file before it calls action.
-  void set_cluster_action(ClusterAction action);
+  void set_cluster_action(ClusterAction action,
+                          AuthorityCertificate authority = AuthorityCertificate::kRequired);
   // The same for a coroutine, which runs on a new event loop.
   void set_cluster_task(ClusterTask start_task);
 

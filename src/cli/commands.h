@@ -6,6 +6,10 @@ namespace pairstore {
 
 void add_status_command(Command& root);
 void add_volume_commands(Command& root);
+// Adds the subcommands of volume that change who may use it.
+void add_mapping_commands(Command& volume);
+void add_host_commands(Command& root);
+void add_certificate_commands(Command& root);
 void add_snapshot_commands(Command& root);
 // Adds pair, catalog and rolling-restart.
 void add_pair_commands(Command& root);

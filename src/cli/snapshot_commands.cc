@@ -11,6 +11,7 @@ struct SnapshotArguments {
   std::string name;
   std::vector<std::string> volume_names;
   bool is_confirmed = false;
+  bool is_forced = false;
   bool is_json = false;
 };
 
@@ -60,8 +61,9 @@ Status restore_snapshots(const ApiCaller& api, const SnapshotArguments& argument
                       "created; detach the volumes and repeat the command with --yes",
                       arguments.name);
   }
-  return check_response(
-      api.send_request("POST", "/v1/snapshots/restore", make_snapshot_set(arguments)));
+  Json body = make_snapshot_set(arguments);
+  body["force"] = arguments.is_forced;
+  return check_response(api.send_request("POST", "/v1/snapshots/restore", body));
 }
 
 }  // namespace
@@ -91,6 +93,7 @@ void add_snapshot_commands(Command& root) {
     command.add_option("NAME", arguments->name, "Snapshot name, or VOLUME@NAME").set_required();
   }
   restore.add_flag("--yes", arguments->is_confirmed, "Confirm that later writes are discarded");
+  restore.add_flag("--force", arguments->is_forced, "Fence the hosts that write the volumes");
   list.add_json_flag(arguments->is_json);
 }
 

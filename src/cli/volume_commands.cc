@@ -18,6 +18,8 @@ struct VolumeArguments {
   std::optional<uint64_t> iops;
   std::optional<uint64_t> bytes_per_second;
   std::optional<uint64_t> weight;
+  bool is_shared = false;
+  bool is_forced = false;
   bool is_json = false;
 
   [[nodiscard]] std::string get_path(std::string_view suffix = "") const {
@@ -34,12 +36,27 @@ std::string format_limits(const Json& limits) {
   return parts.empty() ? "-" : fmt::to_string(fmt::join(parts, ", "));
 }
 
+std::string format_hosts(const Json& volume) {
+  std::vector<std::string> parts;
+  for (const Json& host : volume["hosts"]) {
+    parts.push_back(host["name"].get<std::string>() + (host["read_only"].get<bool>() ? ":ro" : ""));
+  }
+  return parts.empty() ? "-" : fmt::to_string(fmt::join(parts, ","));
+}
+
+std::string format_writer(const Json& volume) {
+  if (volume["shared"].get<bool>()) return "(shared)";
+  const std::string writer = volume["writer"];
+  return writer.empty() ? "-" : writer;
+}
+
 void print_volume_table(const Json& volumes) {
-  Table table{{"VOLUME", "SIZE", "USED", "POOL", "HOME OWNER", "LIMITS"}};
+  Table table{{"VOLUME", "SIZE", "USED", "POOL", "HOME OWNER", "HOSTS", "WRITER", "LIMITS"}};
   for (const Json& volume : volumes) {
     table.push_back({volume["name"], format_rounded_size(volume["size_bytes"]),
                      format_rounded_size(volume["used_bytes"]), volume["pool"],
-                     volume["home_owner"], format_limits(volume["limits"])});
+                     volume["home_owner"], format_hosts(volume), format_writer(volume),
+                     format_limits(volume["limits"])});
   }
   print_table(table);
 }
@@ -52,6 +69,7 @@ Status print_volume(const Result<Json>& response, const VolumeArguments& argumen
 Status create_volume(const ApiCaller& api, const VolumeArguments& arguments) {
   Json body{{"name", arguments.name}, {"size_bytes", arguments.size_bytes}};
   if (!arguments.controller_name.empty()) body["controller"] = arguments.controller_name;
+  if (arguments.is_shared) body["shared"] = true;
   if (!arguments.beside_name.empty()) body["beside"] = arguments.beside_name;
   return print_volume(api.send_request("POST", "/v1/volumes", body), arguments);
 }
@@ -79,7 +97,8 @@ Status limit_volume(const ApiCaller& api, const VolumeArguments& arguments) {
 }
 
 Status delete_volume(const ApiCaller& api, const VolumeArguments& arguments) {
-  const Result<Json> response = api.send_request("DELETE", arguments.get_path());
+  const Result<Json> response =
+      api.send_request("DELETE", arguments.get_path(), {{"force", arguments.is_forced}});
   if (!response) return forward_error(response);
   const std::vector<std::string> snapshot_names = response->at("remaining_snapshots");
   if (!snapshot_names.empty()) {
@@ -133,7 +152,7 @@ void add_volume_commands(Command& root) {
   const Command show = add_command("show", "Show one volume", show_volume);
   const Command resize = add_command("resize", "Grow a volume", resize_volume);
   Command limit = add_command("limit", "Change the given limits of a volume", limit_volume);
-  const Command remove = add_command("delete", "Delete a volume and its data", delete_volume);
+  Command remove = add_command("delete", "Delete a volume and its data", delete_volume);
 
   for (Command command : {create, clone, show, resize, limit, remove}) {
     command.add_option("NAME", arguments->name, "Volume name").set_required();
@@ -147,6 +166,9 @@ void add_volume_commands(Command& root) {
                     "Home owner (default: chosen by capacity and load)");
   create.add_option("--beside", arguments->beside_name,
                     "Use this volume's pool, so that one snapshot can cover both");
+  create.add_flag("--shared", arguments->is_shared, "Let several hosts write at the same time");
+  remove.add_flag("--force", arguments->is_forced, "Delete it even if a host is writing it");
+  add_mapping_commands(volume);
   clone.add_option("--from", arguments->source_name, "VOLUME@SNAPSHOT, or a volume as it is now")
       .set_required();
   add_limit_options(limit, *arguments);

@@ -23,8 +23,9 @@ Task<> query_pool(std::unique_ptr<PoolClient> client, PoolLocator pool, std::str
                   SearchState& search) {
   const auto contents = co_await client->query_volumes(name);
   if (contents && !contents->volumes().empty()) {
+    const proto::VolumeInfo& info = contents->volumes(0);
     search.result =
-        VolumeDescription{pool, contents->volumes(0).id(), name, contents->volumes(0).size_bytes()};
+        VolumeDescription{pool, info.id(), name, info.size_bytes(), info.is_read_only()};
   } else if (contents && !contents->moving_names().empty() && !search.result) {
     search.result =
         make_error(ErrorCode::kMoved,
@@ -70,6 +71,23 @@ Task<Result<VolumeDescription>> ClusterClient::search_cluster(std::string name) 
     }
   }
   co_return co_await search_pools(list_pools(cluster_), name);
+}
+
+Task<Result<VolumeDescription>> ClusterClient::attach_volume(std::string name, AttachMode mode) {
+  Result<VolumeDescription> volume = co_await find_volume(name);
+  if (!volume && volume.error().code == ErrorCode::kNotFound &&
+      !cluster_.principal.is_administrator()) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "'{0}' does not exist or is not mapped to host '{1}'; an administrator "
+                         "maps it with 'pairstore volume map {0} {1}'",
+                         name, cluster_.principal.host_name);
+  }
+  if (volume && mode == AttachMode::kReadOnly) volume->is_read_only = true;
+  const bool is_forced = mode == AttachMode::kForced;
+  if (!volume || (volume->is_read_only && !is_forced)) co_return volume;
+  const Status status = co_await get_volume_client(*volume).attach_volume(volume->id, is_forced);
+  if (!status) co_return forward_error(status);
+  co_return volume;
 }
 
 PoolClient& ClusterClient::get_volume_client(const VolumeDescription& volume) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/volume_client.h"
+#include "pairstore/attach_mode.h"
 
 namespace pairstore {
 
@@ -15,6 +16,7 @@ struct VolumeDescription {
   VolumeId id = 0;
   std::string name;
   uint64_t size_bytes = 0;
+  bool is_read_only = false;
 };
 
 struct ClusterClientOptions {
@@ -35,6 +37,8 @@ class ClusterClient {
   // Finds a volume or snapshot. If locate_volume is absent, fails or is out of date, asks every
   // pool and returns as soon as one reports it.
   Task<Result<VolumeDescription>> find_volume(std::string name);
+  // Finds the volume and, unless it is read-only, takes its writer claim until close_sessions().
+  Task<Result<VolumeDescription>> attach_volume(std::string name, AttachMode mode);
 
   // Returns the client for reads and writes on pool, which is created by the first call.
   // find_volume() uses temporary clients, and leaves no connection or session behind.

@@ -110,7 +110,7 @@ class SessionClient final : public PoolClient {
     if (is_idle && dispatcher_.is_session_ready()) {
       proto::Command command;
       if (options_.instance_name.empty()) {
-        command.mutable_close_session();
+        command.mutable_close_session()->set_keeps_claims(options_.keeps_claims);
       } else {
         command.mutable_access()->mutable_release_claims();
       }

@@ -18,6 +18,8 @@ struct PoolClientOptions {
   // Without a timeout a request waits until the pool answers it. A write that fails with kTimeout
   // has an unknown outcome, but is never applied after a write that is submitted after the failure.
   std::optional<Duration> request_timeout;
+  // Whether close_session() leaves the writer claims with the host. Not with an instance_name.
+  bool keeps_claims = false;
   // Whether to log stalls, relaying and permanent failures.
   bool is_logging_enabled = true;
   // Set by a client that follows a moved volume here. A session with instance_name and a higher ID

@@ -74,6 +74,8 @@ struct ClusterConfig {
   std::string key_file;  // Path of the file whose contents wrap the pools' encryption keys.
   // Not the administrator if this is a host file. secret is then the host's handshake key.
   Principal principal;
+  std::string certificate_directory;
+  std::string authority_pem;  // The certificates that sign those of the nodes.
   Settings settings;
   std::vector<PairConfig> pairs;
   std::vector<ManagerConfig> managers;

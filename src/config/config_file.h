@@ -10,10 +10,19 @@ namespace pairstore {
 inline constexpr uint64_t kClusterFileVersion = 1;
 inline constexpr std::string_view kDefaultSecretFileName = "secret";
 inline constexpr std::string_view kDefaultKeyFileName = "encryption-key";
+inline constexpr std::string_view kDefaultCertificateDirectoryName = "certificates";
 
-// Reads and validates the cluster file and its secret file. Every directory in the result is
-// absolute.
-Result<ClusterConfig> load_cluster_config(const std::string& path);
+// Whether a cluster that uses TLS must already have its certificate authority.
+enum class AuthorityCertificate : uint8_t { kRequired, kOptional };
+
+// Reads and validates a host file, or the cluster file and its secret file. Every directory in the
+// result is absolute.
+Result<ClusterConfig> load_cluster_config(
+    const std::string& path, AuthorityCertificate authority = AuthorityCertificate::kRequired);
+// Reads config.authority_pem from the certificate directory.
+Status load_authority(ClusterConfig& config);
+// Fails if config is from a host file.
+Status check_administrator(const ClusterConfig& config);
 
 // Reads the key file, which only controllers need. The result is empty if encryption is disabled.
 Result<std::string> load_master_key(const ClusterConfig& config);
@@ -21,5 +30,8 @@ Result<std::string> load_master_key(const ClusterConfig& config);
 // Returns the text of a cluster file to be stored in base_directory, which is absolute, beside a
 // secret file named kDefaultSecretFileName. Paths inside base_directory are written as relative.
 std::string format_cluster_config(const ClusterConfig& config, const std::string& base_directory);
+// Returns the text of the host file of config.principal, whose handshake key is config.secret.
+std::string format_host_config(const ClusterConfig& config, std::string_view nvme_secret,
+                               std::string_view nvme_controller_secret);
 
 }  // namespace pairstore

@@ -7,6 +7,7 @@
 #include "config/config_file.h"
 #include "config/settings_table.h"
 #include "config/table_reader.h"
+#include "config/tls_config.h"
 #include "config/topology.h"
 #include "config/units.h"
 #include "config/validation.h"
@@ -31,14 +32,7 @@ Result<std::string> read_text_file(const fs::path& path) {
   return make_error(ErrorCode::kIoError, "{}", std::generic_category().message(errno));
 }
 
-Result<std::string> read_secret(std::string_view key, const fs::path& path) {
-  Result<std::string> secret = read_text_file(path);
-  if (!secret) {
-    return make_error(secret.error().code,
-                      "cannot read {} {}: {}; copy it from another node of the cluster, or for a "
-                      "new cluster generate it with `openssl rand -hex 32`",
-                      key, path.string(), secret.error().message);
-  }
+Status check_private_mode(std::string_view key, const fs::path& path) {
   std::error_code error;  // An error yields perms::unknown, which is refused.
   const fs::perms permissions = fs::status(path, error).permissions();
   if ((permissions & (fs::perms::group_all | fs::perms::others_all)) != fs::perms::none) {
@@ -47,6 +41,18 @@ Result<std::string> read_secret(std::string_view key, const fs::path& path) {
                       "`chmod 600 {0}`",
                       path.string(), std::to_underlying(permissions), key);
   }
+  return {};
+}
+
+Result<std::string> read_secret(std::string_view key, const fs::path& path) {
+  Result<std::string> secret = read_text_file(path);
+  if (!secret) {
+    return make_error(secret.error().code,
+                      "cannot read {} {}: {}; copy it from another node of the cluster, or for a "
+                      "new cluster generate it with `openssl rand -hex 32`",
+                      key, path.string(), secret.error().message);
+  }
+  if (const Status status = check_private_mode(key, path); !status) return forward_error(status);
   absl::StripAsciiWhitespace(&*secret);
   if (secret->size() < kMinSecretLength) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -134,6 +140,17 @@ Settings read_settings(TableReader& table) {
   return settings;
 }
 
+void read_host(TableReader& table, ClusterConfig& config) {
+  std::string nvme_secret;  // Only nvme-cli uses the NVMe secrets.
+  table.read_string("name", config.principal.host_name);
+  table.read_value("credential_id", parse_credential_id, config.principal.credential_id);
+  table.read_string("secret", config.secret);
+  table.read_string("nvme_secret", nvme_secret);
+  table.read_string("nvme_controller_secret", nvme_secret);
+  table.read_string("ca_certificate", config.authority_pem);
+  table.check_keys({"name", "credential_id", "secret"});
+}
+
 Result<toml::table> parse_toml_file(const fs::path& path) {
   const Result<std::string> text = read_text_file(path);
   if (!text) return make_error(text.error().code, "{}; check the path", text.error().message);
@@ -164,6 +181,10 @@ Result<ClusterConfig> read_cluster(const fs::path& path) {
   std::string key_file(kDefaultKeyFileName);
   table.read_string("key_file", key_file);
   ClusterConfig config{.key_file = base_directory / key_file, .settings = read_settings(table)};
+  std::string certificate_directory(kDefaultCertificateDirectoryName);
+  table.read_string("certificate_directory", certificate_directory);
+  config.certificate_directory = base_directory / certificate_directory;
+  if (auto host_table = table.read_table("host")) read_host(*host_table, config);
   for (TableReader& pair_table : table.read_tables("pairs")) {
     config.pairs.push_back(read_pair(pair_table, base_directory));
   }
@@ -176,7 +197,10 @@ Result<ClusterConfig> read_cluster(const fs::path& path) {
   config.path = fs::absolute(path);
   table.check_keys({"version", "pairs"});
   if (status) status = validate_cluster_config(config);
+  const bool is_host_file = !config.principal.is_administrator();
+  if (status && is_host_file) status = check_private_mode("host file", path);
   if (!status) return forward_error(status);
+  if (is_host_file) return config;
 
   Result<std::string> secret = read_secret("secret_file", base_directory / secret_file);
   if (!secret) return forward_error(secret);
@@ -190,8 +214,29 @@ Result<std::string> load_master_key(const ClusterConfig& config) {
   return config.settings.encryption.enabled ? read_secret("key_file", config.key_file) : "";
 }
 
-Result<ClusterConfig> load_cluster_config(const std::string& path) {
+Status load_authority(ClusterConfig& config) {
+  const std::string path = get_certificate_path(config, kAuthorityName);
+  const Result<std::string> text = read_text_file(path);
+  if (!text) {
+    return make_error(ErrorCode::kFailedPrecondition, "cannot read the TLS authority {}: {}; {}",
+                      path, text.error().message, kCertificateAdvice);
+  }
+  config.authority_pem = *text;
+  return {};
+}
+
+Status check_administrator(const ClusterConfig& config) {
+  if (config.principal.is_administrator()) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "{} is a host file; this command needs the cluster file", config.path);
+}
+
+Result<ClusterConfig> load_cluster_config(const std::string& path, AuthorityCertificate authority) {
   Result<ClusterConfig> config = read_cluster(path);
+  if (config && authority == AuthorityCertificate::kRequired && config->authority_pem.empty() &&
+      is_tls_required(*config)) {
+    if (const Status status = load_authority(*config); !status) config = forward_error(status);
+  }
   if (config) return config;
   return make_error(config.error().code, "cluster file {}: {}", path, config.error().message);
 }

@@ -2,6 +2,7 @@
 #include <absl/strings/strip.h>
 #include <toml++/toml.h>
 
+#include <filesystem>
 #include <sstream>
 
 #include "config/config_file.h"
@@ -68,13 +69,8 @@ void write_pair(std::ostream& output, const PairConfig& pair, const std::string&
   }
 }
 
-}  // namespace
-
-std::string format_cluster_config(const ClusterConfig& config, const std::string& base_directory) {
-  std::ostringstream output;
-  output << "version = " << kClusterFileVersion << '\n';
-  write_string(output, "secret_file", kDefaultSecretFileName);
-  write_path(output, "key_file", config.key_file, base_directory);
+void write_tables(std::ostream& output, const ClusterConfig& config,
+                  const std::string& base_directory) {
   write_settings(output, config.settings);
   for (const ManagerConfig& manager : config.managers) {
     write_node(output << "\n[[managers]]\n", manager, base_directory);
@@ -83,6 +79,33 @@ std::string format_cluster_config(const ClusterConfig& config, const std::string
     write_node(output << "\n[[etcd]]\n", member, base_directory);
   }
   for (const PairConfig& pair : config.pairs) write_pair(output, pair, base_directory);
+}
+
+}  // namespace
+
+std::string format_cluster_config(const ClusterConfig& config, const std::string& base_directory) {
+  std::ostringstream output;
+  output << "version = " << kClusterFileVersion << '\n';
+  write_string(output, "secret_file", kDefaultSecretFileName);
+  write_path(output, "key_file", config.key_file, base_directory);
+  if (!config.certificate_directory.empty()) {
+    write_path(output, "certificate_directory", config.certificate_directory, base_directory);
+  }
+  write_tables(output, config, base_directory);
+  return output.str();
+}
+
+std::string format_host_config(const ClusterConfig& config, std::string_view nvme_secret,
+                               std::string_view nvme_controller_secret) {
+  std::ostringstream output;
+  output << "version = " << kClusterFileVersion << "\n\n[host]\n";
+  write_string(output, "name", config.principal.host_name);
+  write_string(output, "credential_id", format_credential_id(config.principal.credential_id));
+  write_string(output, "secret", config.secret);
+  write_string(output, "nvme_secret", nvme_secret);
+  write_string(output, "nvme_controller_secret", nvme_controller_secret);
+  if (!config.authority_pem.empty()) write_string(output, "ca_certificate", config.authority_pem);
+  write_tables(output, config, std::filesystem::path(config.path).parent_path());
   return output.str();
 }
 

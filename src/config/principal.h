@@ -1,7 +1,10 @@
 #pragma once
 
+#include <charconv>
 #include <cstdint>
 #include <string>
+
+#include "base/error.h"
 
 namespace pairstore {
 
@@ -20,5 +23,13 @@ struct Principal {
     return credential_id == kAdministratorCredentialId;
   }
 };
+
+inline std::string format_credential_id(CredentialId id) { return fmt::format("{:016x}", id); }
+
+inline Result<CredentialId> parse_credential_id(std::string_view text) {
+  CredentialId id = 0;
+  if (std::from_chars(text.begin(), text.end(), id, 16).ptr == text.end() && id != 0) return id;
+  return make_error(ErrorCode::kInvalidArgument, "a credential ID has 16 hexadecimal digits");
+}
 
 }  // namespace pairstore

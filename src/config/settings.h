@@ -5,6 +5,7 @@
 namespace pairstore {
 
 enum class StaleMirrorPolicy : uint8_t { kOffline, kRecover };
+enum class TlsMode : uint8_t { kAuto, kAlways, kNever };
 
 // The tunable values of a cluster. The member takeover.on_stale_mirror has the key
 // "takeover.on_stale_mirror". Timeouts decide when to act; no answer to a host depends on them.
@@ -66,6 +67,11 @@ struct Settings {
     // Applies to pools that are created while it is set. An encrypted pool always needs it.
     bool enabled = true;
   } encryption;
+
+  struct Tls {
+    // kAuto selects TLS for every address other than loopback.
+    TlsMode mode = TlsMode::kAuto;
+  } tls;
 
   // Limits on the connections of hosts to one pool on one controller.
   struct Connections {

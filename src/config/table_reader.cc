@@ -33,16 +33,20 @@ std::vector<TableReader> TableReader::read_tables(std::string_view key) {
   return readers;
 }
 
+std::optional<TableReader> TableReader::read_table(std::string_view key) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return std::nullopt;
+  if (node->is_table()) return TableReader(*node->as_table(), status_);
+  report_error(key, fmt::format("{0} must be a table; start it with [{0}]", key));
+  return std::nullopt;
+}
+
 void TableReader::read_section(
     std::string_view key,
     const std::function<Status(std::string_view, std::string_view)>& apply_entry) {
-  const toml::node* node = find_node(key);
-  if (node == nullptr) return;
-  if (!node->is_table()) {
-    report_error(key, fmt::format("{0} must be a table; start it with [{0}]", key));
-    return;
-  }
-  for (const auto& [name, value] : *node->as_table()) {
+  const std::optional<TableReader> section = read_table(key);
+  if (!section) return;
+  for (const auto& [name, value] : section->table_) {
     const std::string dotted_key = fmt::format("{}.{}", key, name.str());
     const Status applied = apply_entry(dotted_key, convert_to_text(value));
     if (!applied) report_error(dotted_key, applied.error().message);

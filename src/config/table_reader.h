@@ -3,6 +3,7 @@
 #include <toml++/toml.h>
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,8 @@ class TableReader {
     }
   }
 
+  // Returns a reader for the table [key], if there is one.
+  std::optional<TableReader> read_table(std::string_view key);
   // Returns a reader for each [[key]] table.
   std::vector<TableReader> read_tables(std::string_view key);
   // Calls apply_entry with the dotted key and the text of each value in the table [key].

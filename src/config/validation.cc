@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "config/tls_config.h"
 #include "config/topology.h"
 #include "config/units.h"
 
@@ -29,6 +30,7 @@ class Validator {
  public:
   Status check_cluster(const ClusterConfig& config) {
     check_settings(config.settings);
+    require(is_safe_name(config.principal.host_name), "host.name is not a valid name");
     require(!config.pairs.empty(), "the cluster has no pair; add a [[pairs]] table");
     for (const PairConfig& pair : config.pairs) check_pair(pair);
     for (const ManagerConfig& manager : config.managers) check_node(manager, /*pool_count=*/1);
@@ -126,6 +128,8 @@ class Validator {
             "'{}' is not a valid name; use 1 to {} letters, digits, '-', '_' or '.', starting with "
             "a letter or digit",
             name, kMaxNameLength);
+    require(name != kAuthorityName, "the name '{}' is reserved for the certificate authority",
+            name);
     register_name(name);
   }
 

@@ -5,6 +5,8 @@
 #include <future>
 #include <thread>
 
+#include "audit/audit_writer.h"
+
 namespace pairstore {
 namespace {
 
@@ -33,6 +35,13 @@ DaemonProcess::~DaemonProcess() {
 Status DaemonProcess::hold_lock(Result<FileDescriptor> lock) {
   if (!lock) return forward_error(lock);
   locks_.push_back(std::move(*lock));
+  return {};
+}
+
+Status DaemonProcess::open_audit_log(const std::string& node_directory) {
+  const Result<AuditLog> log = AuditLog::open(node_directory);
+  if (!log) return forward_error(log);
+  audit_writer_ = std::make_unique<AuditWriter>(*log);
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/audit.h"
 #include "base/logger.h"
 #include "daemon/daemons.h"
 #include "daemon/node_directory.h"
@@ -23,6 +24,8 @@ class DaemonProcess {
 
   // Keeps lock until the runtimes have finished their I/O and the pid file is removed.
   Status hold_lock(Result<FileDescriptor> lock);
+  // Writes the audit events of this process to a log in node_directory.
+  Status open_audit_log(const std::string& node_directory);
 
   // Creates loop_count runtimes and calls start_service for each, then writes the pid file. No loop
   // runs yet, so a failure leaves the cluster undisturbed.
@@ -50,6 +53,7 @@ class DaemonProcess {
   const DaemonOptions options_;
   const Logger logger_;
   std::vector<FileDescriptor> locks_;
+  std::unique_ptr<AuditSink> audit_writer_;
   std::vector<std::unique_ptr<UringRuntime>> runtimes_;
   bool has_pid_file_ = false;
 };

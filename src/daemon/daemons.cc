@@ -87,6 +87,7 @@ Status serve_pools(const ClusterConfig& cluster, const DaemonOptions& options,
   if (!master_key) return forward_error(master_key);
   DaemonProcess process(options);
   if (Status locked = lock_controller_files(process, node->directory); !locked) return locked;
+  if (Status opened = process.open_audit_log(node->directory); !opened) return opened;
 
   std::vector<ControllerLoop> loops(node->pool_count);
   const absl::Cleanup shut_down_after_startup_error = [&loops] {
@@ -140,6 +141,7 @@ Status run_shelf(const ClusterConfig& cluster, const DaemonOptions& options) {
   if (!node) return forward_error(node);
   DaemonProcess process(options);
   if (Status locked = process.hold_lock(lock_directory(node->directory)); !locked) return locked;
+  if (Status opened = process.open_audit_log(node->directory); !opened) return opened;
 
   std::vector<std::unique_ptr<ShelfServer>> servers(node->pool_count);
   Status started =

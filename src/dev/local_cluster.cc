@@ -1,6 +1,5 @@
 #include "dev/local_cluster.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,10 +8,13 @@
 #include "admin/pool_view.h"
 #include "api/api_client.h"
 #include "config/config_file.h"
+#include "config/private_file.h"
+#include "config/tls_config.h"
 #include "config/topology.h"
 #include "config/units.h"
 #include "daemon/daemons.h"
 #include "daemon/node_directory.h"
+#include "tls/certificate_directory.h"
 #include "uring/uring_runtime.h"
 
 namespace pairstore {
@@ -22,18 +24,12 @@ namespace fs = std::filesystem;
 
 constexpr Duration kStatusPollInterval = std::chrono::milliseconds(50);
 
-// Atomically replaces path with a file of mode 0600.
-Status write_private_file(const fs::path& path, std::string_view contents) {
-  std::string temporary_path = path.string() + ".XXXXXX";
-  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (file.is_open() &&
-      write(file.get(), contents.data(), contents.size()) == std::ssize(contents) &&
-      fsync(file.get()) == 0 && rename(temporary_path.c_str(), path.c_str()) == 0) {
-    return {};
+// Writes the cluster file, after any certificates that it needs.
+Status write_cluster_file(const ClusterConfig& config, const fs::path& path) {
+  if (is_tls_required(config)) {
+    if (const auto names = create_missing_certificates(config); !names) return forward_error(names);
   }
-  auto error = make_errno_error("write", path.string());
-  unlink(temporary_path.c_str());
-  return error;
+  return write_private_file(path, format_cluster_config(config, path.parent_path()));
 }
 
 std::string generate_secret(Runtime& runtime) {
@@ -116,7 +112,7 @@ Result<std::string> LocalCluster::add_pair(Duration timeout) const {
   if (!config) return forward_error(config);
   ClusterConfig addition = *config;
   addition.pairs = {config->pairs.back()};
-  Status status = write_private_file(cluster_file_, format_cluster_config(*config, directory_));
+  Status status = write_cluster_file(*config, cluster_file_);
   if (status) status = processes_.start_nodes(list_nodes(addition));
   if (status) status = wait_for_pools(**runtime, addition, /*needs_redundancy=*/true, timeout);
   if (!status) return forward_error(status);
@@ -177,8 +173,7 @@ Status LocalCluster::create_cluster(const LocalClusterOptions& options, Runtime&
   for (const fs::path& file : {directory_ / kDefaultSecretFileName, fs::path(config->key_file)}) {
     if (status && !fs::exists(file)) status = write_private_file(file, generate_secret(runtime));
   }
-  if (status)
-    status = write_private_file(cluster_file_, format_cluster_config(*config, directory_));
+  if (status) status = write_cluster_file(*config, cluster_file_);
   if (status) status = processes_.start_nodes(nodes);
   if (!status) {
     // The next attempt may then use other sizes.
@@ -197,7 +192,7 @@ Status LocalCluster::restart_cluster(const LocalClusterOptions& options) const {
   if (text != format_cluster_config(*previous, directory_)) {
     status = processes_.stop_all_nodes();  // Nodes read the cluster file only when they start.
     if (status) status = write_private_file(directory_ / kDefaultSecretFileName, config->secret);
-    if (status) status = write_private_file(cluster_file_, text);
+    if (status) status = write_cluster_file(*config, cluster_file_);
   }
   const std::vector<LocalNode> nodes = list_nodes(*config);
   if (status) status = processes_.start_nodes(nodes);

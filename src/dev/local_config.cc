@@ -6,6 +6,7 @@
 
 #include "config/config_file.h"
 #include "config/settings_table.h"
+#include "config/tls_config.h"
 #include "config/topology.h"
 #include "config/units.h"
 #include "config/validation.h"
@@ -92,6 +93,8 @@ Result<ClusterConfig> create_local_config(const std::filesystem::path& directory
   const uint64_t journal_count = options.pair_count.value_or(1) * kControllerCount;
   options.journal_size_bytes = options.journal_size_bytes.value_or(
       std::min(kDefaultJournalSize, std::bit_floor(kDefaultJournalBudget / journal_count)));
+  config.certificate_directory =
+      std::filesystem::path(directory) / kDefaultCertificateDirectoryName;
   for (size_t index = 0; index < options.pair_count.value_or(1); ++index) {
     config.pairs.push_back(create_pair(directory, index, options));
   }
@@ -119,25 +122,36 @@ Result<ClusterConfig> add_local_pair(const std::filesystem::path& directory, Clu
 
 std::vector<std::string> make_etcd_options(const ClusterConfig& config,
                                            const EtcdMemberConfig& member) {
-  const auto make_peer_url = [](Address address) {
+  const auto make_url = [&config](const Address& address) {
+    return (is_tls_required(config, address) ? "https://" : "http://") + address.to_string();
+  };
+  const auto make_peer_url = [&make_url](Address address) {
     ++address.port;
-    return "http://" + address.to_string();
+    return make_url(address);
   };
   std::vector<std::string> peers;
   peers.reserve(config.etcd_members.size());
   for (const EtcdMemberConfig& peer : config.etcd_members) {
     peers.push_back(peer.name + "=" + make_peer_url(peer.address));
   }
-  const std::string client_url = "http://" + member.address.to_string();
+  const std::string client_url = make_url(member.address);
   // With the default election timeout, a restarted member would wait a second to elect itself.
-  return {"--listen-client-urls=" + client_url,
-          "--advertise-client-urls=" + client_url,
-          "--listen-peer-urls=" + make_peer_url(member.address),
-          "--initial-advertise-peer-urls=" + make_peer_url(member.address),
-          fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-          "--heartbeat-interval=20",
-          "--election-timeout=100",
-          "--auto-compaction-retention=1h"};
+  std::vector<std::string> options{"--listen-client-urls=" + client_url,
+                                   "--advertise-client-urls=" + client_url,
+                                   "--listen-peer-urls=" + make_peer_url(member.address),
+                                   "--initial-advertise-peer-urls=" + make_peer_url(member.address),
+                                   fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+                                   "--heartbeat-interval=20",
+                                   "--election-timeout=100",
+                                   "--auto-compaction-retention=1h"};
+  if (!is_tls_required(config, member.address)) return options;
+  for (const std::string prefix : {"--", "--peer-"}) {
+    options.push_back(prefix + "client-cert-auth");
+    options.push_back(prefix + "trusted-ca-file=" + get_certificate_path(config, kAuthorityName));
+    options.push_back(prefix + "cert-file=" + get_certificate_path(config, member.name));
+    options.push_back(prefix + "key-file=" + get_private_key_path(config, member.name));
+  }
+  return options;
 }
 
 Result<ClusterConfig> update_local_config(ClusterConfig config,

@@ -20,9 +20,9 @@ class DeviceAttachment {
   Status attach_device();
   // Detaches the device, unless it is open. Its requests then wait for the next gateway.
   Status release_device();
+  [[nodiscard]] bool is_attached() const { return device_.read_backend() == backend_; }
 
  private:
-  [[nodiscard]] bool is_attached() const { return device_.read_backend() == backend_; }
   [[nodiscard]] Status connect_device(bool is_reconnection) const;
   void replace_dead_connections(const std::stop_token& stop_token) const;
 

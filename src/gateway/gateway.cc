@@ -41,7 +41,8 @@ void wait_for_stop_signal() {
 
 // Serves volumes until wait_for_stop, which runs on a thread of its own, has returned.
 Status serve_volumes(std::span<const VolumeDescription> volumes, const std::string& socket_path,
-                     const std::function<Status()>& wait_for_stop) {
+                     const std::function<Status()>& wait_for_stop,
+                     const DeviceAttachment* attachment = nullptr) {
   const auto instance_name = make_instance_name(socket_path);
   if (!instance_name) return forward_error(instance_name);
   const ProcessEnvironment environment;
@@ -66,7 +67,9 @@ Status serve_volumes(std::span<const VolumeDescription> volumes, const std::stri
     return status;
   });
   (*runtime)->run();
-  (*runtime)->run_task((*server)->shut_down(kShutdownTimeout));
+  // A mounted file system would be corrupt if another host wrote before the gateway restarts.
+  const bool keeps_claims = attachment != nullptr && attachment->is_attached();
+  (*runtime)->run_task((*server)->shut_down(kShutdownTimeout, keeps_claims));
   return result.get();
 }
 
@@ -92,11 +95,12 @@ Status run_device_gateway(const VolumeDescription& volume, const KernelDevice& d
   const std::string socket_path = fmt::format("/run/pairstore-{}.sock", device.get_name());
   DeviceAttachment attachment(device, volume.name, socket_path);
   if (Status status = attachment.check_availability(); !status) return status;
-  return serve_volumes({&volume, 1}, socket_path, [&] {
+  const auto use_device = [&] {
     if (Status status = attachment.attach_device(); !status) return status;
     wait_for_stop_signal();
     return attachment.release_device();
-  });
+  };
+  return serve_volumes({&volume, 1}, socket_path, use_device, &attachment);
 }
 
 }  // namespace pairstore

@@ -34,8 +34,9 @@ class Worker final : public nbd::ConnectionServer {
     });
   }
 
-  Task<> shut_down(Duration timeout) override {
-    const auto task = run_on_thread([this, timeout] { return drain_connections(timeout); });
+  Task<> shut_down(Duration timeout, bool keeps_claims) override {
+    const auto task = run_on_thread(
+        [this, timeout, keeps_claims] { return drain_connections(timeout, keeps_claims); });
     co_await task;
   }
 
@@ -76,8 +77,8 @@ class Worker final : public nbd::ConnectionServer {
     co_return co_await transmission;
   }
 
-  Task<Status> drain_connections(Duration timeout) {
-    co_await server_.shut_down(timeout);
+  Task<Status> drain_connections(Duration timeout, bool keeps_claims) {
+    co_await server_.shut_down(timeout, keeps_claims);
     co_return Status();
   }
 
@@ -107,10 +108,10 @@ class WorkerGroup final : public nbd::ConnectionServer {
     return worker.serve_connection(std::move(stream), negotiated);
   }
 
-  Task<> shut_down(Duration timeout) override {
+  Task<> shut_down(Duration timeout, bool keeps_claims) override {
     std::vector<Task<>> tasks;
     tasks.reserve(workers_.size());
-    for (const auto& worker : workers_) tasks.push_back(worker->shut_down(timeout));
+    for (const auto& worker : workers_) tasks.push_back(worker->shut_down(timeout, keeps_claims));
     for (const Task<>& task : tasks) co_await task;
   }
 
@@ -121,7 +122,7 @@ class WorkerGroup final : public nbd::ConnectionServer {
 }  // namespace
 
 NbdExport make_export(ClusterClient& client, const VolumeDescription& volume) {
-  return {volume.name, volume.id, &client.get_volume_client(volume)};
+  return {volume.name, volume.id, &client.get_volume_client(volume), volume.is_read_only};
 }
 
 Result<std::unique_ptr<nbd::ConnectionServer>> start_worker_group(

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <tuple>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -9,17 +10,29 @@
 
 namespace pairstore {
 
+struct TlsOptions {
+  std::string node_name;      // That the server's certificate must have.
+  std::string authority_pem;  // The certificates that may have signed it.
+  // Only for the server.
+  std::string certificate_path;
+  std::string key_path;
+};
+
 // A TCP endpoint, or a Unix socket whose path is host if port is 0.
 struct Address {
   std::string host;
   uint16_t port = 0;
+  std::shared_ptr<const TlsOptions> tls;  // Null for plaintext. Not compared.
 
   [[nodiscard]] std::string to_string() const {
     if (port == 0) return host;
     return host.contains(':') ? fmt::format("[{}]:{}", host, port)
                               : fmt::format("{}:{}", host, port);
   }
-  auto operator<=>(const Address&) const = default;
+  auto operator<=>(const Address& other) const {
+    return std::tie(host, port) <=> std::tie(other.host, other.port);
+  }
+  bool operator==(const Address& other) const { return std::is_eq(*this <=> other); }
 };
 
 // Called from the event loop only, never from inside a Stream method. Each method may destroy the

@@ -10,9 +10,13 @@ namespace {
 
 class OpenVolume final : public Volume {
  public:
-  OpenVolume(std::shared_ptr<ClientThread> thread, PoolClient& client, VolumeId id,
-             uint64_t size_bytes)
-      : thread_(std::move(thread)), client_(&client), id_(id), size_bytes_(size_bytes) {}
+  OpenVolume(std::shared_ptr<ClientThread> thread, PoolClient& client,
+             const VolumeDescription& volume)
+      : thread_(std::move(thread)),
+        client_(&client),
+        id_(volume.id),
+        size_bytes_(volume.size_bytes),
+        is_read_only_(volume.is_read_only) {}
 
   [[nodiscard]] uint64_t get_size() const override { return size_bytes_; }
 
@@ -48,9 +52,13 @@ class OpenVolume final : public Volume {
   // a split request alone, and would apply those inside the volume.
   template <typename Method, typename Extent>
   void post_request(Method method, uint64_t offset, Extent extent, CompletionCallback on_complete) {
-    thread_->post([client = client_, id = id_, size_bytes = size_bytes_, method, offset, extent,
-                   on_complete = std::move(on_complete)]() mutable {
-      if (Status status = validate_volume_range(offset, get_length(extent), size_bytes); !status) {
+    const bool is_refused = is_read_only_ && !std::is_same_v<Extent, MutableByteSpan>;
+    thread_->post([client = client_, id = id_, is_refused, size_bytes = size_bytes_, method, offset,
+                   extent, on_complete = std::move(on_complete)]() mutable {
+      if (is_refused) {
+        on_complete(make_error(ErrorCode::kReadOnly, "the volume is open read-only"));
+      } else if (Status status = validate_volume_range(offset, get_length(extent), size_bytes);
+                 !status) {
         on_complete(std::move(status));
       } else {
         (client->*method)(id, offset, extent, std::move(on_complete));
@@ -62,16 +70,17 @@ class OpenVolume final : public Volume {
   PoolClient* client_;
   VolumeId id_;
   uint64_t size_bytes_;
+  bool is_read_only_;
 };
 
 class OpenCluster final : public Cluster {
  public:
   explicit OpenCluster(std::shared_ptr<ClientThread> thread) : thread_(std::move(thread)) {}
 
-  Result<std::unique_ptr<Volume>> open_volume(const std::string& name) override {
+  Result<std::unique_ptr<Volume>> open_volume(const std::string& name, AttachMode mode) override {
     return thread_->wait_for_callback<std::unique_ptr<Volume>>([&](OpenCallback on_open) {
-      thread_->post([this, &thread = *thread_, name, on_open = std::move(on_open)]() mutable {
-        thread.retain_task(find_and_open_volume(name, std::move(on_open)));
+      thread_->post([this, &thread = *thread_, name, mode, on_open = std::move(on_open)]() mutable {
+        thread.retain_task(find_and_open_volume(name, mode, std::move(on_open)));
       });
     });
   }
@@ -80,11 +89,11 @@ class OpenCluster final : public Cluster {
   using OpenCallback = Callback<Result<std::unique_ptr<Volume>>>;
 
   // The caller may destroy this object as soon as on_open has been called.
-  Task<> find_and_open_volume(std::string name, OpenCallback on_open) {
-    const auto volume = co_await thread_->get_client().find_volume(std::move(name));
+  Task<> find_and_open_volume(std::string name, AttachMode mode, OpenCallback on_open) {
+    const auto volume = co_await thread_->get_client().attach_volume(std::move(name), mode);
     if (!volume) co_return on_open(forward_error(volume));
     PoolClient& client = thread_->get_client().get_volume_client(*volume);
-    on_open(std::make_unique<OpenVolume>(thread_, client, volume->id, volume->size_bytes));
+    on_open(std::make_unique<OpenVolume>(thread_, client, *volume));
   }
 
   std::shared_ptr<ClientThread> thread_;

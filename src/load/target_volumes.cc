@@ -73,7 +73,7 @@ Task<Result<VolumeDescription>> select_named_volume(ClusterClient& client, const
     co_return make_error(ErrorCode::kInvalidArgument, "volume '{}' is named twice; name it once",
                          name);
   }
-  Result<VolumeDescription> volume = co_await client.find_volume(name);
+  Result<VolumeDescription> volume = co_await client.attach_volume(name, AttachMode::kDefault);
   if (!volume) co_return volume;
   if (workload.size_bytes > volume->size_bytes) {
     co_return make_error(ErrorCode::kOutOfRange,

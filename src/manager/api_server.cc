@@ -81,10 +81,11 @@ class Exchange {
     constexpr const char* kScheme = "Bearer ";
     const std::string header = message_.get_header_value("Authorization");
     if (!absl::StartsWithIgnoreCase(header, kScheme)) return {};
-    const Result<ApiPrincipal> principal = authenticate_token(
-        manager_.cluster_file.load_config(), *manager_.store, header.substr(std::strlen(kScheme)));
+    const Result<ApiPrincipal> principal =
+        authenticate_token(manager_, header.substr(std::strlen(kScheme)));
     if (!principal) return forward_error(principal);
     principal_ = *principal;
+    if (principal_.role == Role::kHost) request_.host_name = principal_.name;
     return {};
   }
 
@@ -146,8 +147,8 @@ ApiServer::~ApiServer() {
   if (server_) server_->stop();
 }
 
-Status ApiServer::start_listening(const Address& address, const TlsFiles& tls_files) {
-  auto server = create_http_server(tls_files);
+Status ApiServer::start_listening(const Address& address) {
+  auto server = create_http_server(address);
   if (!server) return forward_error(server);
   server_ = std::move(*server);
   server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "manager/audit_log.h"
+#include "audit/audit_log.h"
 #include "manager/manager.h"
 
 namespace httplib {
@@ -18,7 +18,7 @@ class ApiServer {
   ApiServer(Manager& manager, AuditLog audit_log);
   ~ApiServer();
 
-  Status start_listening(const Address& address, const TlsFiles& tls_files);
+  Status start_listening(const Address& address);
 
  private:
   void install_handlers();

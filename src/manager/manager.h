@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalog/change_executor.h"
+#include "manager/host_registry.h"
 #include "manager/move_runner.h"
 #include "manager/placer.h"
 
@@ -20,6 +21,7 @@ struct Manager {
   PoolGateway pools;
   Catalog catalog{cluster_file, *store, pools};
   ChangeExecutor changes{cluster_file, *store, pools, catalog};
+  HostRegistry hosts{*store, pools, catalog};
   Placer placer{cluster_file, pools};
   MoveRunner moves{pools, catalog};
 };

@@ -1,5 +1,7 @@
 #include "manager/manager_daemon.h"
 
+#include "config/config_file.h"
+#include "config/tls_config.h"
 #include "daemon/daemon_process.h"
 #include "manager/api_server.h"
 #include "manager/reconciler.h"
@@ -21,11 +23,10 @@ Status run_manager(const ClusterConfig& cluster, const DaemonOptions& options) {
   auto runtime = UringRuntime::create();
   if (!runtime) return forward_error(runtime);
 
-  const TlsFiles tls_files;
-  Manager manager(cluster, create_etcd_store(cluster.etcd_members, tls_files), std::move(*runtime));
+  Manager manager(cluster, create_etcd_store(cluster, node->name), std::move(*runtime));
   ApiServer server(manager, *audit_log);
   const Reconciler reconciler(manager, process.get_logger());
-  Status status = server.start_listening(node->address, tls_files);
+  Status status = server.start_listening(add_tls_options(cluster, node->name, node->address));
   if (status) status = process.start_services(/*loop_count=*/0, nullptr);
   if (status) status = process.run_until_stopped({});
   manager.pools.cancel_tasks();
@@ -33,7 +34,12 @@ Status run_manager(const ClusterConfig& cluster, const DaemonOptions& options) {
 }
 
 Result<Json> handle_request_locally(const ClusterConfig& cluster, ApiRequest request) {
-  if (!request.path.starts_with("/v1/volumes") && !request.path.starts_with("/v1/snapshots")) {
+  const bool is_volume_route =
+      request.path.starts_with("/v1/volumes") || request.path.starts_with("/v1/snapshots");
+  if (!is_volume_route || request.method != "GET") {
+    if (const Status status = check_administrator(cluster); !status) return forward_error(status);
+  }
+  if (!is_volume_route && !request.path.starts_with("/v1/hosts")) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "this command needs a manager; add [[managers]] and [[etcd]] tables to {}",
                       cluster.path);

@@ -31,6 +31,10 @@ Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logg
   });
   start_job("index the pairs", kShortInterval,
             [&manager] { return manager.catalog.index_pairs(kPoolTimeout); });
+  start_job("distribute changed hosts", kShortInterval,
+            [&manager] { return manager.hosts.synchronize_if_pending(kPoolTimeout); });
+  start_job("synchronize the hosts", std::chrono::minutes(1),
+            [&manager] { return manager.hosts.synchronize_pools(kPoolTimeout); });
   start_job("resolve intents", kShortInterval, [&manager, intents = StoredValues()]() mutable {
     return manager.changes.resolve_abandoned_intents(intents, kPoolTimeout);
   });

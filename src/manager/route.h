@@ -16,6 +16,8 @@ struct Route {
 };
 
 std::vector<Route> list_volume_routes();
+std::vector<Route> list_host_routes();
+std::vector<Route> list_mapping_routes();
 std::vector<Route> list_snapshot_routes();
 std::vector<Route> list_pair_routes();
 std::vector<Route> list_move_routes();

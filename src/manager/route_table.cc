@@ -31,6 +31,8 @@ const std::vector<Route>& get_routes() {
     for (const auto list_routes : {
              list_service_routes,
              list_volume_routes,
+             list_host_routes,
+             list_mapping_routes,
              list_snapshot_routes,
              list_pair_routes,
              list_move_routes,

@@ -21,8 +21,7 @@ Json describe_snapshot(const LocatedVolume& snapshot) {
           {"pool", snapshot.pool.get_pool().name}};
 }
 
-Result<SnapshotSet> parse_snapshot_set(const ApiRequest& request) {
-  ObjectReader body(request.body);
+Result<SnapshotSet> parse_snapshot_set(ObjectReader body) {
   SnapshotSet snapshots;
   snapshots.set_name(body.read_string("name"));
   const std::vector<std::string> volume_names = body.read_strings("volumes");
@@ -51,7 +50,7 @@ Result<ApiResponse> change_snapshot_set(Manager& manager, const ApiRequest& requ
 }
 
 Result<ApiResponse> create_snapshots(Manager& manager, const ApiRequest& request) {
-  Result<SnapshotSet> snapshots = parse_snapshot_set(request);
+  Result<SnapshotSet> snapshots = parse_snapshot_set(ObjectReader(request.body));
   if (!snapshots) return forward_error(snapshots);
   snapshots->set_unix_time(std::time(nullptr));
   Change change{.kind = Change::Kind::kCreation};
@@ -60,16 +59,18 @@ Result<ApiResponse> create_snapshots(Manager& manager, const ApiRequest& request
 }
 
 Result<ApiResponse> restore_snapshots(Manager& manager, const ApiRequest& request) {
-  const Result<SnapshotSet> snapshots = parse_snapshot_set(request);
-  if (!snapshots) return forward_error(snapshots);
+  ObjectReader body(request.body);
   Change change;
+  change.command.set_is_forced(body.read_boolean("force").value_or(false));
+  const Result<SnapshotSet> snapshots = parse_snapshot_set(body);
+  if (!snapshots) return forward_error(snapshots);
   *change.command.mutable_restore_snapshot() = *snapshots;
   return change_snapshot_set(manager, request, *snapshots, change);
 }
 
 // Deletes nothing unless each snapshot exists or was deleted by an earlier attempt of the request.
 Result<ApiResponse> delete_snapshots(Manager& manager, const ApiRequest& request) {
-  const Result<SnapshotSet> snapshots = parse_snapshot_set(request);
+  const Result<SnapshotSet> snapshots = parse_snapshot_set(ObjectReader(request.body));
   if (!snapshots) return forward_error(snapshots);
   std::vector<Change> changes;
   for (const std::string& volume_name : snapshots->volume_names()) {

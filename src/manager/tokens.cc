@@ -1,4 +1,7 @@
+#include <absl/strings/str_split.h>
+
 #include "manager/route.h"
+#include "protocol/principal.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -62,22 +65,36 @@ Result<ApiResponse> revoke_token(Manager& manager, const ApiRequest& request) {
   return make_json_response();
 }
 
+Result<ApiPrincipal> authenticate_host(Manager& manager, const std::string& secret,
+                                       const std::string& token) {
+  const std::vector<std::string> parts = absl::StrSplit(token, kHostTokenSeparator);
+  const Principal host{parts[0], parse_credential_id(parts[1]).value_or(0)};
+  if (hash_token(token) != hash_token(derive_token(host, derive_handshake_key(secret, host)))) {
+    return ApiPrincipal();
+  }
+  const Result<proto::HostRecord> record = manager.hosts.find_host(host.host_name);
+  if (!record && record.error().code != ErrorCode::kNotFound) return forward_error(record);
+  if (!record || record->credential_id() != host.credential_id) return ApiPrincipal();
+  return ApiPrincipal{host.host_name, Role::kHost};
+}
+
 }  // namespace
 
 std::string_view format_role(Role role) {
-  return std::array{"anonymous", "read-only", "administrator"}[std::to_underlying(role)];
+  return std::array{"anonymous", "host", "read-only", "administrator"}[std::to_underlying(role)];
 }
 
 // Only hashes are compared, so the time of a comparison reveals nothing about a token.
-Result<ApiPrincipal> authenticate_token(const ClusterConfig& config, KeyValueStore& store,
-                                        const std::string& token) {
+Result<ApiPrincipal> authenticate_token(Manager& manager, const std::string& token) {
   const std::string hash = hash_token(token);
-  if (hash == hash_token(derive_administrator_token(config))) {
+  const std::string& secret = manager.cluster_file.load_config().secret;
+  if (token.contains(kHostTokenSeparator)) return authenticate_host(manager, secret, token);
+  if (hash == hash_token(derive_token(Principal(), secret))) {
     return ApiPrincipal{kClusterSecretPrincipal, Role::kAdministrator};
   }
   const std::string name = token.substr(0, token.find(kTokenSeparator));
   if (name == token || !validate_volume_name(name)) return ApiPrincipal();
-  const Result<StoredValue> stored = store.read_key(kTokenPrefix + name);
+  const Result<StoredValue> stored = manager.store->read_key(kTokenPrefix + name);
   if (!stored) return forward_error(stored);
   const Json record = parse_json_object(stored->value).value_or(Json::object());
   ObjectReader reader(record);

@@ -14,11 +14,19 @@ struct Placement {
 
 Json describe_volume(const LocatedVolume& volume) {
   const proto::VolumeLimits& limits = volume.info.limits();
+  const proto::VolumeAccess& access = volume.info.access();
+  Json hosts = Json::array();
+  for (const proto::VolumeAccess::Mapping& mapping : access.mappings()) {
+    hosts.push_back({{"name", mapping.host_name()}, {"read_only", mapping.is_read_only()}});
+  }
   return {{"name", volume.info.name()},
           {"size_bytes", volume.info.size_bytes()},
           {"used_bytes", volume.info.used_bytes()},
           {"pool", volume.pool.get_pool().name},
           {"home_owner", get_home_owner(volume.pool)},
+          {"hosts", hosts},
+          {"shared", access.is_shared()},
+          {"writer", access.writer_host_name()},
           {"limits",
            {{"iops", limits.requests_per_second()},
             {"bytes_per_second", limits.bytes_per_second()},
@@ -93,12 +101,14 @@ Result<ApiResponse> create_volume(Manager& manager, const ApiRequest& request) {
   const Placement placement{.controller_name = body.read_string("controller"),
                             .beside_name = body.read_string("beside"),
                             .size_bytes = body.read_count("size_bytes").value_or(0)};
+  const bool is_shared = body.read_boolean("shared").value_or(false);
   Status status = body.check_keys({"name", "size_bytes"});
   if (status) status = validate_volume_size(placement.size_bytes);
   if (!status) return forward_error(status);
   proto::Command command;
   command.mutable_create_volume()->set_name(name);
   command.mutable_create_volume()->set_size_bytes(placement.size_bytes);
+  command.mutable_create_volume()->set_is_shared(is_shared);
   return add_volume(manager, request, name, placement, command);
 }
 
@@ -139,7 +149,10 @@ Result<ApiResponse> set_volume_limits(Manager& manager, const ApiRequest& reques
 Result<ApiResponse> delete_volume(Manager& manager, const ApiRequest& request) {
   Change change{.kind = Change::Kind::kDeletion, .name = request.parameters.at("name")};
   change.command.mutable_delete_volume()->set_name(change.name);
-  const Status status = manager.changes.execute_change(change, request.id, request.timeout);
+  ObjectReader body(request.body);
+  change.command.set_is_forced(body.read_boolean("force").value_or(false));
+  Status status = body.check_keys();
+  if (status) status = manager.changes.execute_change(change, request.id, request.timeout);
   if (!status) return forward_error(status);
 
   // The volume is deleted, so a failure to list its snapshots is not reported.
@@ -164,7 +177,20 @@ Result<ApiResponse> show_volume(Manager& manager, const ApiRequest& request) {
   return respond_with_volume(manager, request.parameters.at("name"), request.timeout);
 }
 
+Result<ApiResponse> locate_mapped_volume(Manager& manager, const ApiRequest& request) {
+  const std::string& name = request.parameters.at("name");
+  const Result<LocatedVolume> volume = fetch_volume(manager, name, request.timeout);
+  if (!volume) return forward_error(volume);
+  for (const proto::VolumeAccess::Mapping& mapping : volume->info.access().mappings()) {
+    if (mapping.host_name() == request.host_name) {
+      return make_json_response(describe_location(volume->pool));
+    }
+  }
+  return make_missing_volume_error(name);
+}
+
 Result<ApiResponse> locate_volume(Manager& manager, const ApiRequest& request) {
+  if (!request.host_name.empty()) return locate_mapped_volume(manager, request);
   const auto pool = manager.catalog.locate_volume(request.parameters.at("name"), request.timeout);
   if (!pool) return forward_error(pool);
   return make_json_response(describe_location(*pool));
@@ -177,7 +203,7 @@ std::vector<Route> list_volume_routes() {
           {"POST", "/v1/volumes", Role::kAdministrator, create_volume},
           {"GET", "/v1/volumes/{name}", Role::kReadOnly, show_volume},
           {"DELETE", "/v1/volumes/{name}", Role::kAdministrator, delete_volume},
-          {"GET", "/v1/volumes/{name}/location", Role::kReadOnly, locate_volume},
+          {"GET", "/v1/volumes/{name}/location", Role::kHost, locate_volume},
           {"PUT", "/v1/volumes/{name}/size", Role::kAdministrator, resize_volume},
           {"PATCH", "/v1/volumes/{name}/limits", Role::kAdministrator, set_volume_limits},
           {"POST", "/v1/volumes/{name}/clones", Role::kAdministrator, clone_volume}};

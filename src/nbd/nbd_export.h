@@ -7,9 +7,10 @@
 namespace pairstore {
 
 struct NbdExport {
-  std::string name;  // Of both the export and the volume. A snapshot is read-only.
+  std::string name;  // Of both the export and the volume.
   VolumeId volume_id = 0;
   PoolClient* client = nullptr;
+  bool is_read_only = false;
 };
 
 // A request is admitted while the memory in use is below the limit, so each limit can be exceeded

@@ -24,9 +24,9 @@ class ListeningServer final : public NbdServer {
     return {};
   }
 
-  Task<> shut_down(Duration timeout) override {
+  Task<> shut_down(Duration timeout, bool keeps_claims) override {
     is_stopping_ = true;
-    return connection_server_->shut_down(timeout);
+    return connection_server_->shut_down(timeout, keeps_claims);
   }
 
  private:

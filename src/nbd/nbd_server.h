@@ -14,7 +14,8 @@ class NbdServer {
   virtual ~NbdServer() = default;
 
   // Stops accepting and reading, and waits up to timeout until admitted requests are answered.
-  virtual Task<> shut_down(Duration timeout) = 0;
+  // Then releases the writer claims, unless keeps_claims.
+  virtual Task<> shut_down(Duration timeout, bool keeps_claims) = 0;
 };
 
 // Listens on address, and only then opens the sessions, which fences earlier incarnations.

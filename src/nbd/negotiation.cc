@@ -5,7 +5,6 @@
 #include "io/condition.h"
 #include "nbd/nbd_protocol.h"
 #include "nbd/option_data.h"
-#include "protocol/volume_rules.h"
 
 namespace pairstore::nbd {
 namespace {
@@ -199,7 +198,7 @@ class Negotiation final : private StreamHandler {
       co_return false;
     }
     result_.export_index = *export_index;
-    result_.is_read_only = is_snapshot_name(volume.name);
+    result_.is_read_only = volume.is_read_only;
     result_.size_bytes = *size_bytes;
     co_return true;
   }
@@ -209,7 +208,8 @@ class Negotiation final : private StreamHandler {
     const auto result = co_await query;
     if (!result) co_return forward_error(result);
     if (result->volumes().empty() || result->volumes(0).id() != volume.volume_id) {
-      co_return make_error(ErrorCode::kNotFound, "volume '{}' was deleted after it was attached",
+      co_return make_error(ErrorCode::kNotFound,
+                           "volume '{}' was deleted or unmapped after it was attached",
                            volume.name);
     }
     co_return result->volumes(0).size_bytes();

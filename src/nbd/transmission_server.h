@@ -19,7 +19,7 @@ class TransmissionServer final : public ConnectionServer {
   void open_sessions() override;
   Task<Status> serve_connection(std::unique_ptr<Stream> stream,
                                 NegotiatedExport negotiated) override;
-  Task<> shut_down(Duration timeout) override;
+  Task<> shut_down(Duration timeout, bool keeps_claims) override;
 
  private:
   Clock& clock_;

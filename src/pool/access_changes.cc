@@ -47,8 +47,6 @@ std::string describe_access_command(const PoolState& state, const proto::AccessC
     case proto::AccessCommand::kWriterHostName:
       return fmt::format("set the writer of {} to '{}'{}", name, command.writer_host_name(),
                          describe_fencing(state, state.get_catalog().find_by_name(name)));
-    case proto::AccessCommand::kImportAccess:
-      return fmt::format("import the mappings of {}", name);
     default:
       return "";
   }

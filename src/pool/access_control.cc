@@ -51,13 +51,17 @@ proto::VolumeAccess AccessControl::describe_volume(VolumeId volume_id) const {
 }
 
 std::vector<std::reference_wrapper<const Volume>> AccessControl::select_mapped_volumes(
-    CredentialId credential_id, const std::string& volume_name) const {
+    CredentialId credential_id, const std::string& selector) const {
   std::vector<std::reference_wrapper<const Volume>> selection;
   const auto mappings = mappings_by_credential_.find(credential_id);
   if (mappings == mappings_by_credential_.end()) return selection;
   for (const auto& [volume_id, is_read_only] : mappings->second) {
     const Volume& volume = *catalog_.find_by_id(volume_id);
-    if (volume_name.empty() || volume.name() == volume_name) selection.emplace_back(volume);
+    if (selector.empty() || volume.name() == selector ||
+        (selector.ends_with(kSnapshotSeparator) &&
+         (volume.name() + kSnapshotSeparator).starts_with(selector))) {
+      selection.emplace_back(volume);
+    }
   }
   return selection;
 }
@@ -134,8 +138,10 @@ Status AccessControl::check_command(CredentialId credential_id, const proto::Com
       command.access().has_release_claims() || command.move().has_activate_import()) {
     return {};
   }
-  return make_error(ErrorCode::kPermissionDenied, "command {} needs the cluster secret",
-                    static_cast<int>(command.operation_case()));
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "command {} changes volumes or hosts, which needs the cluster file and not a host file",
+      static_cast<int>(command.operation_case()));
 }
 
 Status AccessControl::check_unclaimed(const std::string& volume_name) const {
@@ -169,9 +175,6 @@ Status AccessControl::apply_command(const proto::AccessCommand& command, ClientI
       return {};
     case proto::AccessCommand::kWriterHostName:
       return assign_writer(*volume, command.writer_host_name());
-    case proto::AccessCommand::kImportAccess:
-      import_volume(volume->id(), command.import_access());
-      return {};
     default:
       return make_error(ErrorCode::kInvalidArgument, "this release does not know the command");
   }

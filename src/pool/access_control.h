@@ -24,9 +24,9 @@ class AccessControl {
   // Returns an empty name for an unknown or revoked credential.
   [[nodiscard]] std::string_view get_host_name(CredentialId credential_id) const;
   [[nodiscard]] proto::VolumeAccess describe_volume(VolumeId volume_id) const;
-  // The volumes of a registered host: all of them, or the one with a non-empty volume_name.
+  // Like VolumeCatalog::select_volumes(), among the volumes of a registered host.
   [[nodiscard]] std::vector<std::reference_wrapper<const Volume>> select_mapped_volumes(
-      CredentialId credential_id, const std::string& volume_name) const;
+      CredentialId credential_id, const std::string& selector) const;
 
   [[nodiscard]] Status check_credential(CredentialId credential_id) const;
   // Succeeds for an ID that is not in the catalog, which has the error for it.

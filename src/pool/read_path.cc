@@ -4,7 +4,7 @@
 #include "pool/move_queries.h"
 #include "pool/sector_reader.h"
 #include "protocol/frame.h"
-#include "protocol/volume_rules.h"
+#include "protocol/host_rules.h"
 
 namespace pairstore {
 
@@ -51,7 +51,7 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
   const bool is_administrator = context.credential_id == kAdministratorCredentialId;
   proto::QueryResult result;
   result.set_catalog_generation(state_.get_catalog().get_generation());
-  if (is_administrator && query->selects_hosts()) {
+  if (is_administrator && query->volume_name() == kHostRecordSelector) {
     for (const auto& [name, host] : access.get_hosts().get_records()) *result.add_hosts() = host;
   } else {
     const auto volumes =

@@ -1,11 +1,14 @@
 #include "protocol/endpoints.h"
 
+#include "config/tls_config.h"
+
 namespace pairstore {
 namespace {
 
 Endpoint make_endpoint(const PoolLocator& pool, const std::string& node_name,
                        const Address& node_address) {
-  return {.address = get_pool_address(node_address, pool.pool_index),
+  return {.address = add_tls_options(*pool.cluster, node_name,
+                                     get_pool_address(node_address, pool.pool_index)),
           .node_name = node_name,
           .pool_name = pool.get_pool().name,
           .secret = pool.cluster->secret,

@@ -6,6 +6,8 @@
 
 namespace pairstore {
 
+// For proto::Query. Not a valid volume name.
+inline constexpr const char* kHostRecordSelector = "/hosts";
 // Includes deleted hosts.
 inline constexpr size_t kMaxHostCount = 16384;
 inline constexpr size_t kMaxHostNqnLength = 223;

@@ -1,6 +1,7 @@
 #include "protocol/principal.h"
 
 #include <absl/strings/escaping.h>
+#include <isa-l/crc.h>
 #include <openssl/hmac.h>
 #include <openssl/sha.h>
 
@@ -21,6 +22,15 @@ std::string derive_handshake_key(std::string_view cluster_secret, const Principa
   if (principal.is_administrator()) return std::string(cluster_secret);
   return absl::BytesToHexString(
       derive_host_key(cluster_secret, principal, HostKeyUse::kNativeProtocol));
+}
+
+std::string derive_nvme_secret(std::string_view cluster_secret, const Principal& host,
+                               HostKeyUse use) {
+  std::string key = derive_host_key(cluster_secret, host, use);
+  const uint32_t crc =
+      crc32_gzip_refl(0, reinterpret_cast<const unsigned char*>(key.data()), key.size());
+  key += view_as_text(view_struct_bytes(crc));
+  return fmt::format("DHHC-1:00:{}:", absl::Base64Escape(key));
 }
 
 Bytes compute_hmac_sha256(std::string_view key, ByteSpan message) {

@@ -17,6 +17,10 @@ std::string derive_host_key(std::string_view cluster_secret, const Principal& ho
 // Returns the key with which principal authenticates in the handshake.
 std::string derive_handshake_key(std::string_view cluster_secret, const Principal& principal);
 
+// Returns the key in the representation "DHHC-1:00:...:" that nvme-cli takes.
+std::string derive_nvme_secret(std::string_view cluster_secret, const Principal& host,
+                               HostKeyUse use);
+
 Bytes compute_hmac_sha256(std::string_view key, ByteSpan message);
 
 }  // namespace pairstore

@@ -1,1 +1,1 @@
-pairstore_add_library(uring pairstore_io PkgConfig::uring Threads::Threads)
+pairstore_add_library(uring pairstore_io pairstore_tls PkgConfig::uring Threads::Threads)

@@ -5,9 +5,11 @@
 
 #include <fstream>
 
+#include "tls/tls_contexts.h"
 #include "uring/files.h"
 #include "uring/socket_listener.h"
 #include "uring/socket_stream.h"
+#include "uring/tls_stream.h"
 #include "uring/uring_disk_file.h"
 
 namespace pairstore {
@@ -70,12 +72,24 @@ class LinuxRuntime final : public UringRuntime {
   }
 
   std::unique_ptr<Stream> connect(const Address& address) override {
-    return connect_socket_stream(loop_, resolver_, address);
+    auto stream = connect_socket_stream(loop_, resolver_, address);
+    if (!address.tls) return stream;
+    return create_tls_stream(loop_, std::move(stream), create_client_session(*address.tls),
+                             address);
   }
 
   Result<std::unique_ptr<Listener>> listen(const Address& address,
                                            Callback<std::unique_ptr<Stream>> on_accept) override {
-    return listen_on_socket(loop_, address, std::move(on_accept));
+    if (!address.tls) return listen_on_socket(loop_, address, std::move(on_accept));
+    auto context = create_server_context(*address.tls);
+    if (!context) return forward_error(context);
+    auto accept_with_tls = [this, address, context = std::move(*context),
+                            on_accept =
+                                std::move(on_accept)](std::unique_ptr<Stream> stream) mutable {
+      on_accept(
+          create_tls_stream(loop_, std::move(stream), create_server_session(*context), address));
+    };
+    return listen_on_socket(loop_, address, std::move(accept_with_tls));
   }
 
   Result<std::unique_ptr<Stream>> adopt_stream(DetachedStream detached) override {

@@ -20,7 +20,8 @@ def start_guest(cluster: Cluster, directory: Path, kernel_package: str = LINUX_6
 def make_attach_command(cluster: Cluster, arguments: str) -> str:
     """Return `pairstore attach` with a cluster file whose addresses are valid in a guest."""
     path = cluster.directory / "guest.toml"
-    path.write_text(cluster.config_path.read_text().replace("127.0.0.1", HOST_ADDRESS))
+    text = cluster.config_path.read_text().replace('mode = "auto"', 'mode = "never"')
+    path.write_text(text.replace("127.0.0.1", HOST_ADDRESS))
     return f"{cluster.binary} --config {path} attach {arguments}"
 
 

@@ -43,6 +43,7 @@ class IsolatedPair:
         secret_path.touch(mode=0o600)
         secret_path.write_text(secrets.token_hex())
         cluster.config_path.write_text(format_cluster_file(network, settings))
+        cluster.run("certificates", "create")
 
     def get_view(self, machine: str) -> Cluster:
         """Return a Cluster whose commands run on machine."""

@@ -27,6 +27,7 @@ class Cluster:
     base_port: Optional[int] = None
     binary: Path = BUILD_DIRECTORY / "pairstore"
     command_prefix: Sequence[str] = ()
+    host_file: Optional[Path] = None
 
     def __enter__(self) -> "Cluster":
         return self
@@ -37,7 +38,7 @@ class Cluster:
 
     @property
     def config_path(self) -> Path:
-        return self.directory / "cluster.toml"
+        return self.host_file or self.directory / "cluster.toml"
 
     def with_prefix(self, command_prefix: Sequence[str]) -> "Cluster":
         """Return a view that runs every command under command_prefix, such as nsenter."""

@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
   constexpr std::array kCommands{
       pairstore::add_status_command,    pairstore::add_volume_commands,
       pairstore::add_snapshot_commands, pairstore::add_attach_command,
+      pairstore::add_host_commands,     pairstore::add_certificate_commands,
       pairstore::add_failover_commands, pairstore::add_disk_commands,
       pairstore::add_check_command,     pairstore::add_bench_command,
       pairstore::add_pair_commands,     pairstore::add_move_commands,

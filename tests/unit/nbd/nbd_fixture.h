@@ -41,7 +41,7 @@ class ScriptedPoolClient final : public PoolClient {
     has_session = true;
     co_return Status();
   }
-  Task<Status> execute_command(proto::Command) override { co_return Status(); }
+  Task<Status> execute_command(proto::Command) override { return open_session(); }
   Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery) override {
     co_return proto::MoveQueryResult();
   }

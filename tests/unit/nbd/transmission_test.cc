@@ -109,7 +109,7 @@ TEST_F(TransmissionTest, ShutdownAnswersSubmittedRequestsAndAdmitsNoMore) {
   RawClient& client = open_export();
   client.send_request(kWrite, 512, /*cookie=*/1);
   ASSERT_EQ(count_pool_requests(), 1);
-  const auto shutdown = server_->shut_down(1min);
+  const auto shutdown = server_->shut_down(1min, /*keeps_claims=*/false);
   client.send_request(kWrite, 512, /*cookie=*/2);
   ASSERT_EQ(count_pool_requests(), 1);
   answer_pool_request();
@@ -120,7 +120,7 @@ TEST_F(TransmissionTest, ShutdownAnswersSubmittedRequestsAndAdmitsNoMore) {
 TEST_F(TransmissionTest, NoSuccessorCanListenWhileRequestsAreDraining) {
   open_export().send_request(kWrite, 512);
   ASSERT_EQ(count_pool_requests(), 1);
-  const auto shutdown = server_->shut_down(1min);
+  const auto shutdown = server_->shut_down(1min, /*keeps_claims=*/false);
   const RawClient& late_client = open_connection();
   deliver_messages();
   EXPECT_TRUE(late_client.is_closed);

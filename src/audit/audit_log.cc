@@ -1,4 +1,4 @@
-#include "manager/audit_log.h"
+#include "audit/audit_log.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/time/clock.h>

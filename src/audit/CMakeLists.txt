@@ -1,0 +1,1 @@
+pairstore_add_library(audit pairstore_api absl::time)

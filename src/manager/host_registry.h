@@ -1,0 +1,47 @@
+#pragma once
+
+#include "catalog/catalog.h"
+
+namespace pairstore {
+
+// By name, including deleted hosts.
+using HostRecords = std::map<std::string, proto::HostRecord>;
+
+// The registered hosts. The store orders their changes, and every pool gets a copy of every record.
+// The highest version wins in both directions, so the pools restore a store that has lost its data.
+// Thread-safe.
+class HostRegistry {
+ public:
+  // Receives the current record, or a deleted one with version 0 for an unknown name.
+  using Update = std::function<Status(proto::HostRecord&)>;
+
+  HostRegistry(KeyValueStore& store, PoolGateway& pools, Catalog& catalog)
+      : store_(store), pools_(pools), catalog_(catalog) {}
+
+  Result<HostRecords> list_hosts();
+  // Fails for a deleted host.
+  Result<proto::HostRecord> find_host(const std::string& name);
+  // Succeeds once every pool has the new record.
+  Result<proto::HostRecord> update_host(const std::string& name, const Update& update,
+                                        Duration timeout);
+
+  // Reports a pool that does not answer, after it has updated all others.
+  Status synchronize_pools(Duration timeout);
+  // Does so only if a host or the membership has changed since it last succeeded.
+  Status synchronize_if_pending(Duration timeout);
+
+ private:
+  // Returns nullopt if another change came first.
+  Result<std::optional<proto::HostRecord>> attempt_update(const std::string& name,
+                                                          const Update& update);
+  // Stores the records of replicas that are newer, and returns all stored records.
+  Result<HostRecords> merge_replicas(std::span<const Result<proto::QueryResult>> replicas);
+  Status update_replica(const PoolLocator& pool, const proto::QueryResult& replica,
+                        HostRecords hosts, Duration timeout);
+
+  KeyValueStore& store_;
+  PoolGateway& pools_;
+  Catalog& catalog_;
+};
+
+}  // namespace pairstore

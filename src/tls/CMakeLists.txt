@@ -1,0 +1,1 @@
+pairstore_add_library(tls pairstore_config OpenSSL::SSL)

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <memory>
+#include <string>
+#include <system_error>
+
+namespace pairstore {
+
+struct OpenSslDeleter {
+  void operator()(BIO* object) const { BIO_free(object); }
+  void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }
+  void operator()(SSL* object) const { SSL_free(object); }
+  void operator()(SSL_CTX* object) const { SSL_CTX_free(object); }
+  void operator()(X509* object) const { X509_free(object); }
+  void operator()(X509_EXTENSION* object) const { X509_EXTENSION_free(object); }
+};
+
+template <typename T>
+using OpenSslHandle = std::unique_ptr<T, OpenSslDeleter>;
+
+// Describes the first error in this thread's queue, and empties the queue.
+inline std::string take_openssl_error() {
+  const auto code = ERR_get_error();
+  ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
+  const char* reason = ERR_reason_error_string(code);
+  return reason == nullptr ? "closed by the peer" : reason;
+}
+
+}  // namespace pairstore
