@@ -53,8 +53,10 @@ def test_move_survives_kills_of_both_owners_and_the_manager(
         snapshots[f"data@{name}"] = bytes(writer.expected_contents)
     attached_snapshot = start_gateway("data@first").connect("data@first")
     writer.start_load()
-    move = start_slow_move(cluster, "1M")
+    move = start_slow_move(cluster, "2M")
     for node in ("pair0-a", "pair1-a", "manager"):
+        if node != "manager":
+            cluster.wait_for_pools(node, mirror_state="in_sync")
         cluster.run_dev("kill", node)
         writer.wait_for_progress()
     cluster.run_dev("start", "manager")

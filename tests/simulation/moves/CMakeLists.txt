@@ -1,3 +1,3 @@
 if(PAIRSTORE_TEST_HOOKS)
-  pairstore_add_test(moves pairstore_migration pairstore_simulation)
+  pairstore_add_test(moves pairstore_migration pairstore_simulation spdlog::spdlog)
 endif()

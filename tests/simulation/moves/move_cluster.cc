@@ -1,5 +1,7 @@
 #include "simulation/moves/move_cluster.h"
 
+#include <spdlog/spdlog.h>
+
 #include "io/condition.h"
 #include "protocol/host_protocol.h"
 
@@ -31,6 +33,7 @@ SimulatedController& SimulatedPair::get_owner() {
 }
 
 MoveCluster::MoveCluster(uint64_t seed, uint64_t last_pair_capacity) : world(seed) {
+  spdlog::set_level(spdlog::level::err);
   pairs.emplace_back(world, "first", 64 * kMiB);
   pairs.emplace_back(world, "second", 64 * kMiB);
   pairs.emplace_back(world, "third", last_pair_capacity);

@@ -1,1 +1,1 @@
-pairstore_add_test(pool pairstore_pool)
+pairstore_add_test(pool pairstore_pool pairstore_simulated_runtime)
