@@ -26,7 +26,7 @@ class Page {
     text.resize(size, padding);
     copy_into(std::span(bytes_).subspan(offset), view_as_bytes(text));
   }
-  void set_ids(size_t offset, auto volume_ids) {
+  void set_ids(size_t offset, const auto& volume_ids) {
     for (const VolumeId volume_id : volume_ids) {
       set_field<VolumeId>(offset, volume_id);
       offset += sizeof(VolumeId);

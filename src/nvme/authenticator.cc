@@ -19,10 +19,10 @@ bool is_offered(const std::array<T, kSize>& values, size_t count, T value) {
 
 }  // namespace
 
-Authenticator::Authenticator(Runtime& runtime, const ChapSecrets& secrets, std::string host_nqn,
+Authenticator::Authenticator(Runtime& runtime, ChapSecrets secrets, std::string host_nqn,
                              std::string subsystem_nqn)
     : runtime_(runtime),
-      secrets_(secrets),
+      secrets_(std::move(secrets)),
       host_nqn_(std::move(host_nqn)),
       subsystem_nqn_(std::move(subsystem_nqn)) {}
 
@@ -53,8 +53,13 @@ std::optional<ChapFailure> Authenticator::handle_message(ByteSpan message) {
   if (header->type == ChapMessageType::kNegotiate) return handle_negotiate(*header, message);
   if (header->transaction_id != transaction_id_) return ChapFailure::kIncorrectPayload;
   if (header->type == ChapMessageType::kReply) return handle_reply(message);
-  expected_type_ = ChapMessageType::kNegotiate;
+  complete_transaction();
   return std::nullopt;
+}
+
+void Authenticator::complete_transaction() {
+  is_authenticated_ = true;
+  expected_type_ = ChapMessageType::kNegotiate;
 }
 
 std::optional<ChapFailure> Authenticator::handle_negotiate(const ChapHeader& header,
@@ -116,10 +121,10 @@ std::optional<ChapFailure> Authenticator::handle_reply(ByteSpan body) {
   if (CRYPTO_memcmp(expected.data(), reply->response.data(), expected.size()) != 0) {
     return ChapFailure::kWrongResponse;
   }
-  is_authenticated_ = true;
-  expected_type_ = ChapMessageType::kNegotiate;
   ChapSuccess success{};
-  if (reply->has_challenge != 0) {
+  if (reply->has_challenge == 0) {
+    complete_transaction();
+  } else {
     expected_type_ = ChapMessageType::kHostSuccess;
     success.has_response = 1;
     success.response =

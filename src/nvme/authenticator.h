@@ -10,7 +10,7 @@ namespace pairstore::nvme {
 // may authenticate again.
 class Authenticator {
  public:
-  Authenticator(Runtime& runtime, const ChapSecrets& secrets, std::string host_nqn,
+  Authenticator(Runtime& runtime, ChapSecrets secrets, std::string host_nqn,
                 std::string subsystem_nqn);
 
   // For Authentication Send and Authentication Receive.
@@ -25,6 +25,7 @@ class Authenticator {
   std::optional<ChapFailure> handle_negotiate(const ChapHeader& header, ByteSpan body);
   void create_challenge(DhGroup group);
   std::optional<ChapFailure> handle_reply(ByteSpan body);
+  void complete_transaction();
   void set_output(ChapMessageType type, std::array<uint8_t, 2> parameters, ByteSpan body);
 
   Runtime& runtime_;

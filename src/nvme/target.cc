@@ -123,22 +123,21 @@ void Target::handle_command(Queue& queue, const Command& command, ByteSpan data)
   } else {
     const Response response = execute_setup_command(queue, command, data);
     queue.connection->send_response(command.id, response.status, response.data, response.result);
+    update_attachment(queue);
   }
   update_flow_control(queue);
 }
 
 Response Target::execute_setup_command(Queue& queue, const Command& command, ByteSpan data) {
-  Response response;
   if (queue.association == nullptr && command.is_fabrics(FabricsType::kConnect)) {
-    response = connect_queue(queue, command, data);
-  } else if (!queue.authenticator) {
-    return {.status = StatusCode::kCommandSequenceError};
-  } else if (is_authentication_command(command)) {
-    response = authenticate_queue(queue, command, data);
-  } else {
-    return {.status = StatusCode::kAuthenticationRequired};
+    return connect_queue(queue, command, data);
   }
+  if (!queue.authenticator) return {.status = StatusCode::kCommandSequenceError};
+  if (!is_authentication_command(command)) return {.status = StatusCode::kAuthenticationRequired};
+  return authenticate_queue(queue, command, data);
+}
 
+void Target::update_attachment(Queue& queue) const {
   if (queue.authenticator && !queue.authenticator->is_authenticated()) {
     if (queue.is_attached) close_queue(queue, "reauthentication failed");
   } else if (queue.association != nullptr && !queue.is_attached) {
@@ -148,7 +147,6 @@ Response Target::execute_setup_command(Queue& queue, const Command& command, Byt
       close_queue(queue, "the queue ID is in use");
     }
   }
-  return response;
 }
 
 Response Target::authenticate_queue(Queue& queue, const Command& command, ByteSpan data) const {

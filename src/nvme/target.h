@@ -30,6 +30,7 @@ class Target final : public HostFrontEnd {
   void add_connection(std::unique_ptr<Stream> stream);
   void handle_command(Queue& queue, const Command& command, ByteSpan data);
   Response execute_setup_command(Queue& queue, const Command& command, ByteSpan data);
+  void update_attachment(Queue& queue) const;
   Response authenticate_queue(Queue& queue, const Command& command, ByteSpan data) const;
   void audit_refused_host(const std::string& host_nqn, std::string_view reason) const;
   Response connect_queue(Queue& queue, const Command& command, ByteSpan data);
