@@ -70,8 +70,8 @@ class NvmeHost:
 
     def wait_for_progress(self) -> None:
         """Wait until every writer has completed further writes."""
-        target_count = self._read_load_status()["write_count"] + 50
-        wait_until(lambda: self._read_load_status()["write_count"] >= target_count,
+        target_count = int(self._read_load_status()["write_count"]) + 50
+        wait_until(lambda: int(self._read_load_status()["write_count"]) >= target_count,
                    "writes proceed", GUEST_TIMEOUT_SECONDS, interval=0.3)
 
     def verify_load(self) -> float:
