@@ -1,5 +1,6 @@
 """`volume move` and `pair drain` between the real processes of two pairs."""
 
+from concurrent.futures import ThreadPoolExecutor
 from typing import Callable
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from harness.bench_process import BenchProcess
 from harness.cluster import Cluster, JsonObject
 from harness.gateway import Gateway
+from harness.hosts import register_host
 from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
 
@@ -69,6 +71,39 @@ def test_move_survives_kills_of_both_owners_and_the_manager(
     handles = [attached_snapshot, start_gateway("data@second").connect("data@second")]
     for handle, expected in zip(handles, snapshots.values()):
         assert handle.pread(len(expected), 0) == expected
+
+
+def test_registered_host_keeps_its_claim_and_releases_it(cluster: Cluster) -> None:
+    owner = register_host(cluster, "db1", cluster.create_volume("data"))
+    standby = register_host(cluster, "db2", "data")
+    with Gateway(owner, ["data"]) as gateway:
+        writer = VerifyingWriter(gateway.connect("data"))
+        writer.start_load()
+        cluster.run("volume", "move", "data", "--to", "pair1")
+        socket_path = gateway.socket_path.with_name("standby.sock")
+        refusal = standby.run("attach", "data", "--socket", socket_path, expected_status=1)
+        assert "'db1'" in refusal.stderr
+        writer.wait_for_progress()
+        writer.stop_load()
+    with Gateway(standby, ["data"]) as gateway:
+        writer.handle = gateway.connect("data")
+        writer.verify_contents()
+
+
+def test_catalog_commands_succeed_during_cutovers(cluster: Cluster) -> None:
+    cluster.create_volume("data")
+
+    def move_repeatedly() -> None:
+        for pair in ("pair1", "pair0") * 10:
+            cluster.run("volume", "move", "data", "--to", pair)
+
+    with ThreadPoolExecutor() as executor:
+        moves = executor.submit(move_repeatedly)
+        while not moves.done():
+            cluster.run("volume", "resize", "data", "--size", "64M")
+            duplicate = cluster.run("volume", "create", "data", "--size", "1M", expected_status=1)
+            assert "already exists" in duplicate.stderr
+        moves.result()
 
 
 def test_cancelled_move_frees_the_destination(
