@@ -18,7 +18,7 @@ A revoked credential still completes the handshake. The pool then refuses its se
 ## Authorization
 
 Rights are journal records, and a request is checked where it leaves the last queue. A revocation and
-a write are thus ordered by the journal, which makes delayed and queued writes a non-issue.
+a write are thus ordered by the journal, however long the write was delayed.
 
 ## The writer claim
 
@@ -35,3 +35,17 @@ a write are thus ordered by the journal, which makes delayed and queued writes a
   a read. It takes the claim in a temporary session first.
 
 Client IDs belong to one pool, so a move keeps only the host-level part of a fence.
+
+## Cost
+
+All checks of one write, in a loop over 100 hosts and volumes, took 56 ns of CPU time in the best run
+and up to 136 ns in others, on a shared machine with a load average above its core count. The guess
+that the session table's `std::map` dominated was wrong: with a hash index the range was 58 to 120 ns,
+so the index was dropped. The profile is spread over about ten lookups.
+
+## A race in a test
+
+The test of a frozen host failed once, because its delayed write succeeded. SIGSTOP stops a process's
+threads asynchronously, and the write was applied before the forced attach: a read right after the
+attach saw it in 3 of 16 runs. With `waitid(WSTOPPED)` and that read as a further assertion, 16 of 16
+runs passed.

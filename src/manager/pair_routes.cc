@@ -36,6 +36,9 @@ Result<ApiResponse> add_pair(Manager& manager, const ApiRequest& request) {
     if (state == PairState::kDraining) state = PairState::kActive;
     return Status();
   });
+  // A volume that moves here keeps only the mappings of hosts that the pool knows. The error can be
+  // of any pool, and the reconciler retries it.
+  std::ignore = manager.hosts.synchronize_pools(request.timeout);
   manager.placer.refresh_samples();
   if (status) status = manager.catalog.index_pairs(request.timeout);
   // Reports the pair's volumes whose names are in use elsewhere.

@@ -1,5 +1,6 @@
 """Registered hosts, mappings and writer claims, through the CLI and real gateways."""
 
+import os
 import shutil
 import signal
 
@@ -22,6 +23,12 @@ def assert_refused(operation, *arguments):
     with pytest.raises(nbd.Error) as error:
         operation(*arguments)
     assert error.value.errno == "EPERM"
+
+
+def freeze_process(process):
+    """Return once every thread has stopped, which SIGSTOP alone does not wait for."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
 
 
 def wait_for_audit_record(cluster, principal, action, is_refusal=False):
@@ -89,10 +96,12 @@ def test_forced_attach_fences_a_frozen_host(cluster):
         with Gateway(second, ["data"], "--read-only") as reader:
             assert reader.connect("data").is_read_only()
 
-        old_gateway.process.send_signal(signal.SIGSTOP)
+        freeze_process(old_gateway.process)
         delayed_write = old_handle.aio_pwrite(b"x" * BLOCK_SIZE, 0)
         with Gateway(second, ["data"], "--force") as new_gateway:
-            new_gateway.connect("data").pwrite(b"b" * BLOCK_SIZE, 0)
+            new_handle = new_gateway.connect("data")
+            assert new_handle.pread(BLOCK_SIZE, 0) == b"a" * BLOCK_SIZE
+            new_handle.pwrite(b"b" * BLOCK_SIZE, 0)
         assert cluster.run_json("volume", "show", "data")["writer"] == ""
         wait_for_audit_record(cluster, "db2", "taking data from db1")
         cluster.run_dev("kill", "pair0-a")

@@ -82,7 +82,8 @@ std::vector<Seed> make_seeds() {
   return {
       commands,
       {write_request, write_request, make_request(HostOpcode::kRead, 8 * kKiB),
-       make_request(HostOpcode::kZero, 8 * kKiB)},
+       make_request(HostOpcode::kZero, 8 * kKiB),
+       make_request(HostOpcode::kMapAllocation, 64 * kKiB)},
       {make_request(HostOpcode::kOpenSession, 0, session.SerializeAsString()),
        make_request(HostOpcode::kQuery, 0), make_request(HostOpcode::kKeepalive, 0)},
   };

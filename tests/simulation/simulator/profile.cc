@@ -83,7 +83,7 @@ Profile generate_profile(uint64_t seed) {
   }
   if (profile.may_expire_sessions) {
     config.settings.session = {.expiry = config.settings.detection.host_timeout,
-                               .max_count = profile.host_count + 2};
+                               .max_count = profile.host_count + 5};
   }
   PAIRSTORE_CHECK(validate_cluster_config(config));
   return profile;

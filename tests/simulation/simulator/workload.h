@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/simulator/access_host.h"
 #include "simulation/simulator/catalog_host.h"
 #include "simulation/simulator/shared_volume_host.h"
 
@@ -34,6 +35,7 @@ class Workload {
   SharedVolumes shared_volumes_;
   std::deque<SharedVolumeHost> shared_volume_hosts_;
   CatalogHost catalog_host_;
+  AccessHost access_host_{context_};
   std::vector<Host*> hosts_;
 };
 

@@ -1,0 +1,1 @@
+pairstore_add_test(audit pairstore_audit pairstore_uring)
