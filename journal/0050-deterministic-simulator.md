@@ -21,6 +21,7 @@ but the profile is flat: `memmove` has 12%, the allocator 15% and the event queu
 | About 1 seed in 80 | A disk stayed unavailable after transient I/O errors. With several such disks, checkpoints stopped for good. | A disk whose label write failed was retried only at the next reservation, and nothing caused one. | The shelf retries it every `detection.shelf_timeout`, and on success invalidates the session token. |
 | 2 in about 10,000 | Damaged blocks remained after a completed scrub. | The scrub skipped the disks of a shelf that was reconnecting. | It repeats the step for up to `detection.shelf_timeout`. |
 | 3 in about 10,000 | A one-way partition of the owner kept the pool offline until it ended. | The owner could send but not receive. Its mirror timed out and it wrote `stale`, which forbade the takeover. | After a mirror timeout, the owner needs answers from two shelves before it writes `stale`. |
+| 1 in 100,000 | An operator's takeover timed out. | Both controllers kept preempting each other's reservation, because the backoff of at most 25 ms was shorter than a takeover. | The backoff doubles after each preempted takeover. |
 
 Each has a scenario in `tests/unit/simulator/scenario_test.cc`. The third may need a proxy to occur in
 practice, because TCP soon stops sending new data without acknowledgements.
@@ -29,6 +30,11 @@ Two more failures, each 1 in 2,000, were limits and not bugs: a gap over unackno
 transient read errors on one shelf while another was empty. `docs/simulator.md` states both.
 
 ## Strength of the random search
+
+Seeds 0 to 99,999 ran after the first three fixes: 76.7 million requests, 1.36 million faults (including
+those that the damage budget refused) and 493 simulated hours, in 22 minutes with 12 jobs on the shared
+machine. The fourth bug was the only failure. No seed found a lost or wrong write. No seed reached the
+probes `store.reclaim_transaction` and `store.zeroing_deferred`, or those for damage beyond the parity.
 
 Failures in 200 seeds with one mechanism removed:
 

@@ -11,6 +11,7 @@ namespace {
 // detection.peer_timeout periods.
 constexpr int kPersistentFailureRetryPeriods = 3;
 constexpr int kBackoffsPerHeartbeat = 4;
+constexpr int kMaxBackoffFactor = 256;
 
 Status make_starting_error() {
   return make_error(ErrorCode::kUnavailable, "the controller is starting");
@@ -83,9 +84,11 @@ void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Er
     readiness_ = {};
   }
 
-  Duration delay{
-      node_.runtime.generate_random() %
-      static_cast<uint64_t>((detection.heartbeat_interval / kBackoffsPerHeartbeat).count())};
+  // Two takeovers keep preempting each other until one delay exceeds the duration of a takeover.
+  const bool was_preempted = !record && cause.code == ErrorCode::kReservationConflict;
+  backoff_factor_ = was_preempted ? std::min(2 * backoff_factor_, kMaxBackoffFactor) : 1;
+  const Duration max_delay = backoff_factor_ * detection.heartbeat_interval / kBackoffsPerHeartbeat;
+  Duration delay{node_.runtime.generate_random() % static_cast<uint64_t>(max_delay.count())};
   if (!cause.is_retryable() && cause.code != ErrorCode::kReservationConflict) {
     takeover_error_ = cause;
     readiness_ = std::unexpected(cause);
@@ -116,6 +119,7 @@ void Standby::accept_mirror(std::unique_ptr<MirrorReceiver> receiver,
   }
   if (status) {
     receiver_ = std::move(receiver);
+    backoff_factor_ = 1;
     takeover_error_.reset();
     next_attempt_time_ = node_.runtime.get_time();
   } else {

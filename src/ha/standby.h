@@ -58,6 +58,7 @@ class Standby {
   std::optional<JournalPosition> scanned_checkpoint_;
   // Why the last attempt to take the pool failed, if repeating it is unlikely to help.
   std::optional<Error> takeover_error_;
+  int backoff_factor_ = 1;
   TimePoint next_attempt_time_;
   // Until then, an owner that does not serve leaves an in_sync pool to its partner.
   std::optional<TimePoint> deferral_deadline_;

@@ -235,6 +235,22 @@ TEST(ScenarioTest, ThePartnerReplacesAnIdleOwnerThatCanSendButNotReceive) {
   });
 }
 
+TEST(ScenarioTest, CompetingSlowTakeoversDoNotLivelock) {
+  expect_pass_with_probe("owner.reservation_conflict", [](Scenario& scenario) {
+    scenario.cluster.set_pair_link_cut(true);
+    scenario.run_until_probe("mirror.stale_is_durable");
+    for (Machine& machine : scenario.world.get_machines()) {
+      machine.get_storage().get_conditions().latency = {50ms, 60ms};
+    }
+    scenario.world.run_for(1s);
+    scenario.owner.kill();
+    scenario.owner.start();
+    const Task<Status> request = scenario.cluster.take_over_from_disk_log(1);
+    EXPECT_TRUE(
+        scenario.cluster.poll_until([&] { return scenario.cluster.find_owner().has_value(); }, 5s));
+  });
+}
+
 TEST(ScenarioTest, AStaleMirrorStaysOfflineAndTheDiskLogRecoversEveryWrite) {
   expect_pass_with_probe("simulator.recovered_from_disk_log", [](Scenario& scenario) {
     scenario.cluster.set_pair_link_cut(true);
