@@ -15,6 +15,8 @@ list_files '.*\.(cc|h)' | xargs clang-format-19 --dry-run --Werror || exit_statu
 list_files '(.*\.sh|run)' | xargs shellcheck || exit_status=1
 /usr/bin/python3 -m flake8 bench tests || exit_status=1
 /usr/bin/python3 -m mypy bench tests/harness || exit_status=1
+NODE_PATH=/usr/share/nodejs /usr/bin/eslint --format unix src/console/assets || exit_status=1
+/usr/bin/tsc --project src/console || exit_status=1
 
 configure_sanitizer_tree # The only tree that contains every source file.
 build_tree build/asan pairstore_protocol # Generates the protobuf headers.

@@ -14,6 +14,7 @@ using Defects = std::vector<std::string>;
 
 // How many detection.shelf_timeout periods without a disk read end the check.
 constexpr int kIdleTimeoutPeriods = 3;
+constexpr Duration kProgressInterval = std::chrono::seconds(2);
 
 class PoolChecker final : private DiskArray {
  public:
@@ -29,8 +30,8 @@ class PoolChecker final : private DiskArray {
     if (!root) co_return forward_error(root);
     Task<Result<Defects>> verification = verify_store(*root);
     // The store waits for unavailable disks without a limit.
-    for (std::optional<uint64_t> previous_count; verification.is_running() && status_;) {
-      if (std::exchange(previous_count, read_count_) == read_count_) {
+    for (std::optional<uint64_t> previous_bytes; verification.is_running() && status_;) {
+      if (std::exchange(previous_bytes, read_bytes_) == read_bytes_) {
         co_return make_error(ErrorCode::kUnavailable,
                              "too few disks are available to read the pool; start all shelves");
       }
@@ -40,6 +41,8 @@ class PoolChecker final : private DiskArray {
     if (!status_) co_return forward_error(status_);
     co_return verification.take_result();
   }
+
+  [[nodiscard]] uint64_t get_read_bytes() const { return read_bytes_; }
 
  private:
   [[nodiscard]] Duration get_shelf_timeout() const {
@@ -107,7 +110,7 @@ class PoolChecker final : private DiskArray {
   }
   void read(DiskAddress disk, uint64_t offset, size_t length,
             Callback<Result<ByteSpan>> on_complete) override {
-    ++read_count_;
+    read_bytes_ += length;
     reservation_->read(disk, offset, length, std::move(on_complete));
   }
   void write(DiskAddress, uint64_t, std::span<const ByteSpan>, Durability,
@@ -126,14 +129,15 @@ class PoolChecker final : private DiskArray {
   MailboxReader mailbox_reader_;
   ShelfStates states_;
   Status status_;
-  uint64_t read_count_ = 0;
+  uint64_t read_bytes_ = 0;
   std::optional<ShelfReservation> reservation_;
   std::optional<LogStore> store_;
 };
 
 }  // namespace
 
-Task<Result<Defects>> check_pool(Runtime& runtime, PoolLocator pool) {
+Task<Result<Defects>> check_pool(Runtime& runtime, PoolLocator pool,
+                                 std::function<void(uint64_t)> report_progress) {
   proto::AdminRequest request;
   request.mutable_get_status();
   for (size_t index = 0; index < kControllerCount; ++index) {
@@ -156,6 +160,8 @@ Task<Result<Defects>> check_pool(Runtime& runtime, PoolLocator pool) {
     }
   }
   PoolChecker checker(runtime, pool);
+  const PeriodicTimer progress_timer(runtime, kProgressInterval,
+                                     [&] { report_progress(checker.get_read_bytes()); });
   co_return co_await checker.find_defects();
 }
 

@@ -9,6 +9,8 @@ namespace pairstore {
 // Verifies all data, parity and metadata of the pool's last checkpoint, and returns one line for
 // each defect. It reserves the disks but repairs nothing. Both controllers must be stopped. Stopped
 // shelves whose directories are on this machine are served from runtime meanwhile.
-Task<Result<std::vector<std::string>>> check_pool(Runtime& runtime, PoolLocator pool);
+// report_progress gets the number of bytes read so far, every 2 s.
+Task<Result<std::vector<std::string>>> check_pool(Runtime& runtime, PoolLocator pool,
+                                                  std::function<void(uint64_t)> report_progress);
 
 }  // namespace pairstore

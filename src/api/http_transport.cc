@@ -39,4 +39,34 @@ std::string describe_http_error(httplib::Error error) {
                      kCertificateAdvice);
 }
 
+Result<std::jthread> start_http_server(httplib::Server& server, const Address& address,
+                                       size_t thread_count, Duration socket_timeout) {
+  server.new_task_queue = [thread_count] { return new httplib::ThreadPool(thread_count); };
+  // An idle connection would occupy a thread.
+  server.set_keep_alive_max_count(1);
+  server.set_read_timeout(socket_timeout).set_write_timeout(socket_timeout);
+  server.set_keep_alive_timeout(std::chrono::ceil<std::chrono::seconds>(socket_timeout).count());
+  server.set_tcp_nodelay(true);
+
+  // The library's default, SO_REUSEPORT, would let two processes share a port.
+  const auto listener = std::make_shared<int>();
+  server.set_socket_options([listener](int descriptor) {
+    const int enabled = 1;
+    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
+    *listener = descriptor;
+  });
+  // The second call replaces the backlog of 5 that is compiled into the library.
+  if (!server.bind_to_port(address.host, address.port) || listen(*listener, SOMAXCONN) != 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "cannot listen on {}; check that the address is local and not in use",
+                      address.to_string());
+  }
+  std::jthread thread([&server](const std::stop_token& stop_token) {
+    const std::stop_callback stop_server(stop_token, [&server] { server.stop(); });
+    PAIRSTORE_CHECK(server.listen_after_bind());
+  });
+  while (!server.is_running()) std::this_thread::yield();  // Until then, stop() has no effect.
+  return thread;
+}
+
 }  // namespace pairstore

@@ -24,6 +24,9 @@ struct ApiRequest {
   // Set by the server: the query parameters and the variables in the route's path.
   std::map<std::string, std::string> parameters;
   std::string host_name;  // Set by the server if the client is a registered host.
+  // Set by the server: the name and the role of the bearer token.
+  std::string token_name;
+  std::string token_role;
 };
 
 struct ApiResponse {

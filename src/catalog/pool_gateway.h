@@ -45,6 +45,9 @@ class PoolGateway {
   // After a retryable error the command may still be applied.
   Status execute_command(const PoolLocator& pool, const proto::Command& command, Duration timeout);
 
+  // Only its thread-safe methods may be called.
+  UringRuntime& get_runtime() { return *runtime_; }
+
   // Fails every unfinished and every later call.
   void cancel_tasks();
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "api/volume_locator.h"
+#include "config/units.h"
 #include "gateway/gateway.h"
 #include "uring/uring_runtime.h"
 
@@ -12,6 +13,7 @@ namespace {
 struct AttachArguments {
   std::vector<std::string> volume_names;
   std::string socket_path;
+  std::optional<Address> metrics_address;
   std::string device_path;
   bool is_read_only = false;
   bool is_forced = false;
@@ -78,8 +80,8 @@ Status attach_volumes(const ClusterConfig& cluster, const AttachArguments& argum
       claim_volumes(cluster, {arguments.volume_names.begin(), arguments.volume_names.end()},
                     arguments.get_mode(), /*keeps_claims=*/true);
   if (status) {
-    status = device ? run_device_gateway(volumes.front(), *device)
-                    : run_socket_gateway(volumes, arguments.socket_path);
+    status = device ? run_device_gateway(volumes.front(), *device, arguments.metrics_address)
+                    : run_socket_gateway(volumes, arguments.socket_path, arguments.metrics_address);
   }
   if (!status) release_volumes(cluster, volumes);
   return status;
@@ -101,6 +103,14 @@ void add_attach_command(Command& root) {
   command.add_flag("--read-only", arguments->is_read_only,
                    "Only read, also while another host writes");
   command.add_flag("--force", arguments->is_forced, "Fence the host that writes the volumes now");
+  const auto set_metrics_address = [arguments](const std::string& text) -> Status {
+    const Result<Address> address = parse_address(text);
+    if (!address) return forward_error(address);
+    arguments->metrics_address = *address;
+    return {};
+  };
+  command.add_repeated_option("--metrics-address", "ADDRESS", set_metrics_address,
+                              "Serve /metrics and /health here; :PORT means loopback");
   command.set_cluster_action(
       [arguments](const ClusterConfig& cluster) { return attach_volumes(cluster, *arguments); });
 }

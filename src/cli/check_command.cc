@@ -4,13 +4,17 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "config/topology.h"
+#include "config/units.h"
 
 namespace pairstore {
 namespace {
 
 Task<Status> report_defects(Runtime& runtime, PoolLocator pool) {
   const std::string& name = pool.get_pool().name;
-  const auto defects = co_await check_pool(runtime, pool);
+  const auto report_progress = [&name](uint64_t read_bytes) {
+    print_notice(fmt::format("{}: checking, {} read", name, format_rounded_size(read_bytes)));
+  };
+  const auto defects = co_await check_pool(runtime, pool, report_progress);
   if (!defects) {
     co_return make_error(defects.error().code, "cannot check {}: {}", name,
                          defects.error().message);

@@ -5,6 +5,8 @@
 namespace pairstore {
 
 void add_status_command(Command& root);
+void add_events_command(Command& root);
+void add_console_command(Command& root);
 void add_volume_commands(Command& root);
 // Adds the subcommands of volume that change who may use it.
 void add_mapping_commands(Command& volume);

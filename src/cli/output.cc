@@ -30,6 +30,11 @@ void print_json(const Json& value) {
   fmt::print("{}\n", value.dump(2, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace));
 }
 
+Status flush_output() {
+  if (std::fflush(stdout) == 0) return {};
+  return make_error(ErrorCode::kIoError, "cannot write to standard output");
+}
+
 void print_notice(const std::string& message) { fmt::print(stderr, "{}\n", message); }
 
 Status combine_errors(const std::vector<Error>& errors) {

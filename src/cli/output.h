@@ -14,6 +14,7 @@ using Table = std::vector<std::vector<std::string>>;
 // Prints the rows of table to standard output in aligned columns.
 void print_table(const Table& table);
 void print_json(const Json& value);
+Status flush_output();
 
 // Prints a progress or warning line to standard error.
 void print_notice(const std::string& message);

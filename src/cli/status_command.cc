@@ -1,131 +1,21 @@
-#include <algorithm>
-#include <nlohmann/json.hpp>
+#include <absl/time/clock.h>
+#include <unistd.h>
 
-#include "admin/pair_load.h"
+#include "admin/status_report.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "config/units.h"
+#include "io/condition.h"
 
 namespace pairstore {
 namespace {
 
-constexpr uint64_t kNearlyFullPercent = 80;
-
 struct StatusArguments {
   Duration timeout = kDefaultStatusTimeout;
+  Duration interval = std::chrono::seconds(1);
+  bool is_watching = false;
   bool is_json = false;
 };
-
-using PairViews = std::span<const PoolView>;  // All pools of one pair.
-
-std::string_view format_state(bool is_up) { return is_up ? "up" : "down"; }
-
-std::string_view format_mirror_state(proto::MirrorState state) {
-  if (state == proto::MIRROR_STATE_IN_SYNC) return "in_sync";
-  return state == proto::MIRROR_STATE_RESYNCING ? "resyncing" : "stale";
-}
-
-// A controller is up if all of its event loops answer. Only its partner observes its watchdog.
-Json describe_controller(PairViews views, size_t index) {
-  std::string reason;
-  bool is_partner_up = true;
-  bool is_watchdog_up = true;
-  bool is_link_up = true;
-  for (const PoolView& view : views) {
-    const Result<proto::PoolStatus>& reply = view.replies[index];
-    const Result<proto::PoolStatus>& partner_reply = view.replies[1 - index];
-    if (!reply && reason.empty()) reason = reply.error().message;
-    is_link_up &= reply && reply->is_link_up();
-    is_partner_up &= partner_reply.has_value();
-    is_watchdog_up &= partner_reply && partner_reply->is_partner_watchdog_up();
-  }
-  return {{"name", views.front().get_controller_name(index)},
-          {"pair", views.front().pool.get_pair().name},
-          {"partner", views.front().get_controller_name(1 - index)},
-          {"state", format_state(reason.empty())},
-          {"reason", reason},
-          {"link", format_state(is_link_up)},
-          {"watchdog", is_partner_up ? format_state(is_watchdog_up) : "unknown"}};
-}
-
-// Reports the worst state that the shelf has for any pool.
-Json describe_shelf(PairViews views, size_t index) {
-  constexpr std::array kStateNames{"down", "repairing", "up", "unknown"};  // By ShelfState.
-  size_t state = kStateNames.size() - 1;
-  for (const PoolView& view : views) {
-    const auto& shelves = view.get_best_reply().shelves();
-    if (shelves.size() == kShelfCount) state = std::min<size_t>(state, shelves[index]);
-  }
-  const PairConfig& pair = views.front().pool.get_pair();
-  return {{"name", pair.shelves[index].name}, {"pair", pair.name}, {"state", kStateNames[state]}};
-}
-
-// Returns null unless the job is running.
-Json describe_progress(bool is_running, const proto::Progress& progress) {
-  if (!is_running) return nullptr;
-  return {{"completed_bytes", progress.completed_bytes()}, {"total_bytes", progress.total_bytes()}};
-}
-
-Json describe_pool(const PoolView& view) {
-  const PoolConfig& pool = view.pool.get_pool();
-  const proto::PoolStatus& reply = view.get_best_reply();
-  const proto::RedundancyStatus& redundancy = reply.redundancy();
-  const std::string offline_reason = view.get_offline_reason();
-  const std::string takeover_obstacle = view.get_takeover_obstacle();
-  const uint64_t journal_size_bytes = reply.journal_size_bytes() != 0
-                                          ? reply.journal_size_bytes()
-                                          : view.record.journal_capacity_bytes();
-  return {{"name", pool.name},
-          {"pair", view.pool.get_pair().name},
-          {"home_owner", view.get_controller_name(pool.home_owner_index)},
-          {"current_owner", view.record.current_owner()},
-          {"epoch", view.record.epoch()},
-          {"state", offline_reason.empty() ? "online" : "offline"},
-          {"mirror_state", format_mirror_state(view.record.mirror_state())},
-          {"reason", offline_reason},
-          {"takeover_possible", takeover_obstacle.empty()},
-          {"takeover_obstacle", takeover_obstacle},
-          {"handover_veto", reply.handover_veto()},
-          {"giveback_manual",
-           view.record.is_giveback_manual() || !view.pool.get_settings().giveback.automatic},
-          {"journal_used_bytes", reply.journal_used_bytes()},
-          {"journal_size_bytes", journal_size_bytes},
-          {"used_bytes", reply.used_bytes()},
-          {"capacity_bytes", pool.capacity_bytes},
-          {"nearly_full", reply.used_bytes() > pool.capacity_bytes * kNearlyFullPercent / 100},
-          {"degraded_bytes", reply.degraded_bytes()},
-          {"rebuild", describe_progress(redundancy.has_rebuild(), redundancy.rebuild())},
-          {"scrub", describe_progress(redundancy.has_scrub(), redundancy.scrub())},
-          {"completed_scrub_count", redundancy.completed_scrub_count()},
-          {"lost_row_count", redundancy.lost_row_count()},
-          {"reads_per_second", reply.load().reads_per_second()},
-          {"writes_per_second", reply.load().writes_per_second()},
-          {"busy_fraction", reply.load().busy_fraction()},
-          {"session_count", reply.session_count()},
-          {"duplicate_request_count", reply.duplicate_request_count()},
-          {"relay_count", view.replies[0].value_or(proto::PoolStatus()).relay_count() +
-                              view.replies[1].value_or(proto::PoolStatus()).relay_count()}};
-}
-
-Json describe_cluster(const ClusterConfig& config, std::span<const PoolView> views) {
-  Json report;
-  for (const PairConfig& pair : config.pairs) {
-    const PairViews pair_views = views.first(pair.pools.size());
-    views = views.subspan(pair.pools.size());
-    for (size_t index = 0; index < kControllerCount; ++index) {
-      report["controllers"].push_back(describe_controller(pair_views, index));
-    }
-    for (size_t index = 0; index < kShelfCount; ++index) {
-      report["shelves"].push_back(describe_shelf(pair_views, index));
-    }
-    const double survivor_load = estimate_survivor_load(pair_views);
-    report["pairs"].push_back({{"name", pair.name},
-                               {"survivor_load", survivor_load},
-                               {"can_carry_takeover", survivor_load <= 1}});
-    for (const PoolView& view : pair_views) report["pools"].push_back(describe_pool(view));
-  }
-  return report;
-}
 
 std::string format_usage(uint64_t used_bytes, uint64_t total_bytes) {
   return format_rounded_size(used_bytes) + "/" + format_rounded_size(total_bytes);
@@ -213,17 +103,30 @@ Status check_authentication(const std::vector<PoolView>& views) {
   return refusal;
 }
 
-Task<Status> run_status(std::shared_ptr<StatusArguments> arguments, Runtime& runtime,
-                        const ClusterConfig& config) {
-  const auto views = co_await fetch_pool_views(runtime, config, arguments->timeout);
-  if (Status accepted = check_authentication(views); !accepted) co_return accepted;
-  const Json report = describe_cluster(config, views);
-  if (arguments->is_json) {
+void print_status(const Json& report, const StatusArguments& arguments) {
+  if (arguments.is_json && arguments.is_watching) {
+    fmt::print("{}\n", format_json(report));
+  } else if (arguments.is_json) {
     print_json(report);
   } else {
+    if (arguments.is_watching) {
+      constexpr const char* kClearScreen = "\x1b[H\x1b[J";
+      fmt::print("{}{}\n\n", isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n",
+                 absl::FormatTime(absl::RFC3339_sec, absl::Now(), absl::LocalTimeZone()));
+    }
     print_report(report);
   }
-  co_return Status();
+}
+
+Task<Status> run_status(std::shared_ptr<StatusArguments> arguments, Runtime& runtime,
+                        const ClusterConfig& config) {
+  while (true) {
+    const auto views = co_await fetch_pool_views(runtime, config, arguments->timeout);
+    if (Status accepted = check_authentication(views); !accepted) co_return accepted;
+    print_status(describe_cluster(config, views), *arguments);
+    if (Status flushed = flush_output(); !flushed || !arguments->is_watching) co_return flushed;
+    co_await sleep_for(runtime, arguments->interval);
+  }
 }
 
 }  // namespace
@@ -234,6 +137,10 @@ void add_status_command(Command& root) {
   const auto arguments = std::make_shared<StatusArguments>();
   command.add_duration_option("--timeout", arguments->timeout,
                               "Silence after which a controller is reported as down");
+  command.add_flag("--watch", arguments->is_watching,
+                   "Repeat until interrupted; with --json, one object per line");
+  command.add_duration_option("--interval", arguments->interval,
+                              "Pause between reports of --watch");
   command.add_json_flag(arguments->is_json);
   command.set_cluster_task(std::bind_front(run_status, arguments));
 }

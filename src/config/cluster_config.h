@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,9 @@ struct ControllerConfig {
   Address address;        // For hosts, operators and the partner's watchdog.
   Address link_address;   // This controller's end of the pair link.
   std::string directory;  // Holds the file "journal".
-  Address nvme_address;   // For NVMe/TCP hosts. Optional.
+  std::optional<Address> metrics_address;
+  std::optional<Address> watchdog_metrics_address;
+  Address nvme_address;  // For NVMe/TCP hosts. Optional.
 
   [[nodiscard]] bool has_nvme_target() const { return nvme_address.port != 0; }
 };
@@ -30,6 +33,7 @@ struct ShelfConfig {
   std::string name;
   Address address;
   std::string directory;  // Holds the "*.disk" files.
+  std::optional<Address> metrics_address;
 };
 
 inline constexpr size_t kMaxDataDisksPerShelf = 8;
@@ -62,6 +66,7 @@ struct ManagerConfig {
   std::string name;
   Address address;        // Of the REST API.
   std::string directory;  // Holds the audit log.
+  std::optional<Address> metrics_address;
 };
 
 struct EtcdMemberConfig {

@@ -72,7 +72,11 @@ void read_node(TableReader& table, const fs::path& base_directory, NodeConfig& n
     node.directory = (base_directory / directory / "").lexically_normal().parent_path();
   }
   table.read_value("address", parse_address, node.address);
+  if constexpr (requires { node.metrics_address; }) {
+    table.read_value("metrics_address", parse_address, node.metrics_address);
+  }
   if constexpr (requires { node.link_address; }) {
+    table.read_value("watchdog_metrics_address", parse_address, node.watchdog_metrics_address);
     table.read_value("link_address", parse_address, node.link_address);
     table.read_value("nvme_address", parse_address, node.nvme_address);
     table.check_keys({"link_address"});

@@ -23,6 +23,11 @@ void write_path(std::ostream& output, std::string_view key, const std::string& p
   write_string(output, key, std::string(absl::StripPrefix(path, base_directory + "/")));
 }
 
+void write_optional_address(std::ostream& output, std::string_view key,
+                            const std::optional<Address>& address) {
+  if (address) write_string(output, key, address->to_string());
+}
+
 void write_settings(std::ostream& output, const Settings& settings) {
   std::string current_section;
   for (const FormattedSetting& setting : format_settings(settings)) {
@@ -41,6 +46,12 @@ void write_node(std::ostream& output, const NodeConfig& node, const std::string&
     write_path(output, "directory", node.directory, base_directory);
   }
   write_string(output, "address", node.address.to_string());
+  if constexpr (requires { node.metrics_address; }) {
+    write_optional_address(output, "metrics_address", node.metrics_address);
+  }
+  if constexpr (requires { node.watchdog_metrics_address; }) {
+    write_optional_address(output, "watchdog_metrics_address", node.watchdog_metrics_address);
+  }
 }
 
 void write_pair(std::ostream& output, const PairConfig& pair, const std::string& base_directory) {

@@ -19,8 +19,8 @@ class TableReader {
 
   // These leave value unchanged if key is absent or invalid.
   void read_string(std::string_view key, std::string& value);
-  template <typename T>
-  void read_value(std::string_view key, Result<T> (*parse_value)(std::string_view), T& value) {
+  template <typename T, typename Value>
+  void read_value(std::string_view key, Result<T> (*parse_value)(std::string_view), Value& value) {
     const toml::node* node = find_node(key);
     if (node == nullptr) return;
     Result<T> parsed = parse_value(convert_to_text(*node));

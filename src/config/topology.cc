@@ -49,6 +49,17 @@ std::string get_watchdog_name(const ControllerConfig& controller) {
   return controller.name + "-watchdog";
 }
 
+Address make_loopback_address(const Address& address, uint16_t port_offset) {
+  const int port = address.port + port_offset;
+  return {"127.0.0.1",
+          static_cast<uint16_t>(port <= UINT16_MAX ? port : address.port - port_offset)};
+}
+
+Address get_watchdog_metrics_address(const ControllerConfig& controller) {
+  return controller.watchdog_metrics_address.value_or(
+      make_loopback_address(controller.address, /*port_offset=*/2000));
+}
+
 uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_per_shelf) {
   // Two of three shelves hold data. The space beyond the capacity keeps garbage collection cheap in
   // a full pool, and a small pool needs relatively more for its free segments.

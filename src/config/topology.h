@@ -22,6 +22,16 @@ Result<std::vector<PoolLocator>> find_pair_pools(const ClusterConfig& config,
 
 std::string get_watchdog_name(const ControllerConfig& controller);
 
+// Returns the loopback address whose port is port_offset above that of address, or that far below
+// it if the port would exceed 65535.
+Address make_loopback_address(const Address& address, uint16_t port_offset);
+
+template <typename NodeConfig>
+Address get_metrics_address(const NodeConfig& node) {
+  return node.metrics_address.value_or(make_loopback_address(node.address, /*port_offset=*/1000));
+}
+Address get_watchdog_metrics_address(const ControllerConfig& controller);
+
 // Returns the size of each data disk for a pool whose configuration does not give one.
 uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_per_shelf);
 

@@ -83,6 +83,8 @@ class Validator {
     for (const ControllerConfig& controller : pair.controllers) {
       check_node(controller, pool_count);
       register_name(get_watchdog_name(controller));
+      register_metrics_port(controller.address, get_watchdog_metrics_address(controller),
+                            "watchdog_metrics_address of " + controller.name);
       register_ports(controller.link_address, pool_count, "link_address of " + controller.name);
       if (controller.has_nvme_target()) {
         register_ports(controller.nvme_address, pool_count, "nvme_address of " + controller.name);
@@ -96,6 +98,8 @@ class Validator {
   void check_node(const NodeConfig& node, size_t pool_count) {
     check_name(node.name);
     register_ports(node.address, pool_count, "address of " + node.name);
+    register_metrics_port(node.address, get_metrics_address(node),
+                          "metrics_address of " + node.name);
     const auto [entry, is_new] =
         directory_users_.try_emplace({node.address.host, node.directory}, node.name);
     require(is_new, "{} and {} both use directory {}; give each node its own", entry->second,
@@ -136,6 +140,12 @@ class Validator {
   void register_name(const std::string& name) {
     require(names_.insert(name).second,
             "the name '{}' is used twice; give every pair, node and pool its own", name);
+  }
+
+  // Nodes on different machines can use the same loopback or wildcard address.
+  void register_metrics_port(const Address& node_address, const Address& metrics_address,
+                             const std::string& user) {
+    register_ports({node_address.host, metrics_address.port}, /*pool_count=*/1, user);
   }
 
   void register_ports(const Address& first_address, size_t pool_count, const std::string& user) {

@@ -36,15 +36,25 @@ void AdminService::add_connection(std::unique_ptr<Connection> connection) {
   });
 }
 
+proto::PoolStatus AdminService::get_status() const {
+  proto::PoolStatus status = coordinator_.get_status();
+  *status.mutable_load() = load_.get_load();
+  status.set_core_count(options_.core_count);
+  status.set_incarnation(options_.incarnation);
+  return status;
+}
+
 Task<> AdminService::answer_request(Connection& connection, proto::AdminRequest request) {
   const Result<std::string> result = co_await execute_request(request);
   proto::AdminReply reply;
   if (!result) reply.set_error_code(std::to_underlying(result.error().code));
   reply.set_message(result ? *result : result.error().message);
-  proto::PoolStatus& status = *reply.mutable_status() = coordinator_.get_status();
-  *status.mutable_load() = load_.get_load();
-  status.set_core_count(options_.core_count);
-  status.set_incarnation(options_.incarnation);
+  *reply.mutable_status() = get_status();
+  if (request.has_get_events()) {
+    const auto events =
+        events_.list_events_after(Duration(request.get_events().after_unix_nanoseconds()));
+    reply.mutable_events()->Add(events.begin(), events.end());
+  }
   connection.send_message(FrameType::kAdminReply, reply);
 }
 
@@ -52,6 +62,7 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
   Status status;
   switch (request.operation_case()) {
     case proto::AdminRequest::kGetStatus:
+    case proto::AdminRequest::kGetEvents:
       break;
     case proto::AdminRequest::kHandOver:
       status = co_await coordinator_.hand_over();

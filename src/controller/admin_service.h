@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "controller/event_log.h"
 #include "controller/load_meter.h"
 #include "controller/pool_node.h"
 #include "ha/coordinator.h"
@@ -11,10 +12,12 @@ namespace pairstore {
 // Answers the operator requests of admin.proto.
 class AdminService {
  public:
-  AdminService(Coordinator& coordinator, const LoadMeter& load, PoolNodeOptions options)
-      : coordinator_(coordinator), load_(load), options_(std::move(options)) {}
+  AdminService(Coordinator& coordinator, const LoadMeter& load, const EventLog& events,
+               PoolNodeOptions options)
+      : coordinator_(coordinator), load_(load), events_(events), options_(std::move(options)) {}
 
   void add_connection(std::unique_ptr<Connection> connection);
+  [[nodiscard]] proto::PoolStatus get_status() const;
 
  private:
   struct Session {
@@ -28,6 +31,7 @@ class AdminService {
 
   Coordinator& coordinator_;
   const LoadMeter& load_;
+  const EventLog& events_;
   PoolNodeOptions options_;
   std::list<Session> sessions_;
 };

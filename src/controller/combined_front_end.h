@@ -5,7 +5,7 @@
 
 namespace pairstore {
 
-// Presents the native and the NVMe front end to the coordinator as one.
+// Presents the native and the NVMe front end to the coordinator as one, and meters their replies.
 class CombinedFrontEnd final : public HostFrontEnd {
  public:
   CombinedFrontEnd(HostFrontEnd& native, nvme::Target& nvme, LoadMeter& load)
@@ -35,7 +35,7 @@ class CombinedFrontEnd final : public HostFrontEnd {
   }
   void send_reply(const RequestContext& context, const Result<ByteSpan>& result,
                   Lsn committed_lsn) override {
-    load_.record_request(context.request);
+    load_.record_reply(context.request, context.arrival_time, /*is_error=*/!result);
     (context.connection_id < nvme::Target::kFirstConnectionId ? native_ : nvme_)
         .send_reply(context, result, committed_lsn);
   }

@@ -22,7 +22,8 @@ void send_reply_frame(Connection& connection, const HostRequest& request,
 }  // namespace
 
 HostService::HostService(Clock& clock, const PoolLocator& pool)
-    : pool_name_(pool.get_pool().name),
+    : clock_(clock),
+      pool_name_(pool.get_pool().name),
       settings_(pool.get_settings().detection),
       relays_(clock, settings_),
       tick_timer_(clock, settings_.heartbeat_interval, [this] { handle_tick(); }) {}
@@ -103,6 +104,7 @@ void HostService::handle_frame(uint64_t connection_id, Host& host, FrameType typ
   if (server_ != nullptr) {
     server_->handle_request({.connection_id = connection_id,
                              .request = *request,
+                             .arrival_time = clock_.get_wake_time(),
                              .credential_id = host.connection->get_principal().credential_id},
                             body);
   }

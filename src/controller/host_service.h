@@ -41,6 +41,7 @@ class HostService final : public HostFrontEnd {
   void send_announcement(const Host& host) const;
   void handle_tick();
 
+  const Clock& clock_;
   const std::string& pool_name_;
   const Settings::Detection& settings_;
   RelayService relays_;

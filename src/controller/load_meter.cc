@@ -1,5 +1,7 @@
 #include "controller/load_meter.h"
 
+#include "protocol/latency_buckets.h"
+
 namespace pairstore {
 namespace {
 
@@ -15,9 +17,13 @@ LoadMeter::LoadMeter(Clock& clock, std::function<Duration()> get_busy_time)
       sample_timer_(clock, kSampleInterval, [this] {
         samples_.push_back(take_sample());
         if (samples_.size() > kMaxSampleCount) samples_.pop_front();
-      }) {}
+      }) {
+  for (const HostOpcode opcode : {HostOpcode::kRead, HostOpcode::kWrite, HostOpcode::kZero}) {
+    find_reply_statistics(opcode)->mutable_latency_bucket_counts()->Resize(kLatencyBucketCount, 0);
+  }
+}
 
-void LoadMeter::record_request(const HostRequest& request) {
+void LoadMeter::record_reply(const HostRequest& request, TimePoint arrival_time, bool is_error) {
   if (request.opcode == HostOpcode::kRead) {
     totals_.set_read_count(totals_.read_count() + 1);
     totals_.set_read_bytes(totals_.read_bytes() + request.length);
@@ -25,6 +31,12 @@ void LoadMeter::record_request(const HostRequest& request) {
     totals_.set_write_count(totals_.write_count() + 1);
     totals_.set_write_bytes(totals_.write_bytes() + request.length);
   }
+  proto::ReplyStatistics* replies = find_reply_statistics(request.opcode);
+  if (replies == nullptr) return;
+  const Duration latency = clock_.get_time() - arrival_time;
+  ++(*replies->mutable_latency_bucket_counts())[get_latency_bucket_index(latency)];
+  replies->set_latency_nanoseconds(replies->latency_nanoseconds() + latency.count());
+  if (is_error) replies->set_error_count(replies->error_count() + 1);
 }
 
 proto::PoolLoad LoadMeter::get_load() const {
@@ -37,6 +49,12 @@ proto::PoolLoad LoadMeter::get_load() const {
   load.set_writes_per_second((last.write_count - first.write_count) / seconds);
   load.set_busy_fraction(to_seconds(last.busy_time - first.busy_time) / seconds);
   return load;
+}
+
+proto::ReplyStatistics* LoadMeter::find_reply_statistics(HostOpcode opcode) {
+  if (opcode == HostOpcode::kRead) return totals_.mutable_read_replies();
+  if (opcode == HostOpcode::kWrite) return totals_.mutable_write_replies();
+  return opcode == HostOpcode::kZero ? totals_.mutable_zero_replies() : nullptr;
 }
 
 LoadMeter::Sample LoadMeter::take_sample() const {

@@ -13,7 +13,7 @@ class LoadMeter {
  public:
   LoadMeter(Clock& clock, std::function<Duration()> get_busy_time);
 
-  void record_request(const HostRequest& request);
+  void record_reply(const HostRequest& request, TimePoint arrival_time, bool is_error);
   [[nodiscard]] proto::PoolLoad get_load() const;
 
  private:
@@ -24,6 +24,8 @@ class LoadMeter {
     uint64_t write_count;
   };
 
+  // Returns nullptr for a request that is not a read, write or zero.
+  proto::ReplyStatistics* find_reply_statistics(HostOpcode opcode);
   [[nodiscard]] Sample take_sample() const;
 
   Clock& clock_;

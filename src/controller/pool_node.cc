@@ -18,6 +18,7 @@ class Services {
         link_network_(link_network),
         partner_endpoint_(get_link_endpoint(options.pool, 1 - options.controller_index)),
         connection_limiter_(options.pool.get_settings().connections),
+        events_(options.get_unix_time),
         load_(runtime, options.get_busy_time),
         hosts_(runtime, options.pool),
         nvme_target_(runtime, options.pool, options.controller_index),
@@ -29,8 +30,9 @@ class Services {
                       .incarnation = options.incarnation,
                       .master_key = options.master_key,
                       .journal = journal,
-                      .hosts = front_end_}),
-        admin_(coordinator_, load_, options) {}
+                      .hosts = front_end_,
+                      .events = events_}),
+        admin_(coordinator_, load_, events_, options) {}
 
   Status listen(Runtime& runtime, Network& network, const Endpoint& endpoint, bool is_link) {
     auto listener = listen_for_connections(
@@ -45,7 +47,7 @@ class Services {
 
   Status listen_for_nvme() { return nvme_target_.listen(); }
 
-  [[nodiscard]] proto::PoolStatus get_status() const { return coordinator_.get_status(); }
+  [[nodiscard]] proto::PoolStatus get_status() const { return admin_.get_status(); }
 
  private:
   void accept_connection(Service service, bool is_link, std::unique_ptr<Connection> connection) {
@@ -93,6 +95,7 @@ class Services {
   Network& link_network_;
   Endpoint partner_endpoint_;
   ConnectionLimiter connection_limiter_;
+  EventLog events_;
   LoadMeter load_;
   HostService hosts_;
   nvme::Target nvme_target_;

@@ -31,6 +31,8 @@ struct PoolNodeOptions {
   // Of the process.
   uint32_t core_count = 0;
   std::function<Duration()> get_busy_time = Duration::zero;
+  // Only for the timestamps of events.
+  std::function<Duration()> get_unix_time = Duration::zero;
   // Makes the whole process restart shortly after the call.
   std::function<Status()> request_restart = [] { return Status(); };
 };

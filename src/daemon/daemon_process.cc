@@ -78,6 +78,7 @@ Status DaemonProcess::run_until_stopped(const Hooks& hooks) {
     });
   }
 
+  const std::unique_ptr<MetricsServer> metrics_server = serve_metrics(hooks);
   while (wait_for_signal() == SignalRequest::kReloadMarkers) {
     const FaultMarkers markers = load_markers(hooks.marker_directory);
     for (size_t index = 0; index < runtimes_.size(); ++index) {
@@ -94,6 +95,17 @@ Status DaemonProcess::run_until_stopped(const Hooks& hooks) {
     if (first_error) first_error = std::move(status);
   }
   return first_error;
+}
+
+std::unique_ptr<MetricsServer> DaemonProcess::serve_metrics(const Hooks& hooks) const {
+  Result<std::unique_ptr<MetricsServer>> server;
+  const Status started = retry_startup([&] {
+    server = start_metrics_server(hooks.metrics_address, hooks.metric_sources);
+    return server ? Status() : forward_error(server);
+  });
+  if (started) return std::move(*server);
+  logger_.log_error("running without metrics: {}", started.error().message);
+  return nullptr;
 }
 
 FaultMarkers DaemonProcess::load_markers(const std::string& node_directory) const {

@@ -9,6 +9,7 @@
 #include "daemon/daemons.h"
 #include "daemon/node_directory.h"
 #include "daemon/process_environment.h"
+#include "metrics/metrics_server.h"
 #include "uring/uring_runtime.h"
 
 namespace pairstore {
@@ -41,12 +42,16 @@ class DaemonProcess {
     std::function<void()> on_stop = [] {};
     // Runs on each loop's thread after the loop has stopped.
     std::function<Status(size_t)> shut_down = [](size_t) { return Status(); };
+    Address metrics_address;
+    std::vector<MetricSource> metric_sources;
   };
   // Runs each loop on its own thread until SIGTERM or SIGINT.
   Status run_until_stopped(const Hooks& hooks);
 
  private:
   Status announce_startup();
+  // Returns nullptr if the address is unavailable, which must not keep a node from serving.
+  [[nodiscard]] std::unique_ptr<MetricsServer> serve_metrics(const Hooks& hooks) const;
   [[nodiscard]] FaultMarkers load_markers(const std::string& node_directory) const;
 
   const ProcessEnvironment environment_;

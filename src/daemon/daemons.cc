@@ -8,22 +8,26 @@
 #include <thread>
 
 #include "config/config_file.h"
+#include "config/topology.h"
 #include "controller/pool_node.h"
 #include "daemon/cuttable_network.h"
 #include "daemon/daemon_process.h"
 #include "daemon/process_handle.h"
 #include "daemon/process_monitor.h"
 #include "daemon/status_page.h"
+#include "metrics/node_metrics.h"
 #include "shelf/shelf_server.h"
 
 namespace pairstore {
 namespace {
 
 struct NodeLocation {
+  std::string name;
   size_t pair_index;
   size_t node_index;
   size_t pool_count;
   std::string directory;
+  Address metrics_address;
 };
 
 // Searches the member nodes of every pair for the node whose name followed by suffix is name.
@@ -36,13 +40,28 @@ Result<NodeLocation> locate_node(const ClusterConfig& cluster, Nodes PairConfig:
     for (size_t node_index = 0; node_index < (pair.*nodes).size(); ++node_index) {
       const auto& node = (pair.*nodes)[node_index];
       if (valid_names.emplace_back(node.name + suffix) == name) {
-        return NodeLocation{pair_index, node_index, pair.pools.size(), node.directory};
+        return NodeLocation{name,           pair_index,
+                            node_index,     pair.pools.size(),
+                            node.directory, get_metrics_address(node)};
       }
     }
   }
   return make_error(ErrorCode::kNotFound,
                     "the cluster file has no node '{}' of this kind; use one of: {}", name,
                     absl::StrJoin(valid_names, ", "));
+}
+
+// Returns a source for the event loop of each pool of node.
+std::vector<MetricSource> list_metric_sources(
+    DaemonProcess& process, const ClusterConfig& cluster, const NodeLocation& node,
+    const std::function<MetricSnapshot(const PoolLocator&)>& take_snapshot) {
+  std::vector<MetricSource> sources;
+  for (size_t index = 0; index < node.pool_count; ++index) {
+    const PoolLocator pool{&cluster, node.pair_index, index};
+    sources.push_back({&process.get_runtime(index), make_pool_labels(node.name, pool),
+                       std::bind_front(take_snapshot, pool)});
+  }
+  return sources;
 }
 
 struct ControllerLoop {
@@ -104,6 +123,7 @@ Status serve_pools(const ClusterConfig& cluster, const DaemonOptions& options,
          .master_key = *master_key,
          .core_count = std::thread::hardware_concurrency(),
          .get_busy_time = [&runtime] { return runtime.get_busy_time(); },
+         .get_unix_time = [] { return std::chrono::system_clock::now().time_since_epoch(); },
          .request_restart = [&] { return request_restart(cluster, is_restart_requested); }});
   });
   if (!started) return started;
@@ -120,10 +140,16 @@ Status serve_pools(const ClusterConfig& cluster, const DaemonOptions& options,
     process.get_runtime(index).set_progress_counter(nullptr);
     return loops[index].shut_down();
   };
-  return process.run_until_stopped({.marker_directory = node->directory,
-                                    .apply_markers = apply_markers,
-                                    .on_stop = [&page] { (*page)->report_exit(); },
-                                    .shut_down = shut_down});
+  const auto take_snapshot = [&loops](const PoolLocator& pool) {
+    return std::bind_front(add_controller_metrics, pool, loops[pool.pool_index].node->get_status());
+  };
+  return process.run_until_stopped(
+      {.marker_directory = node->directory,
+       .apply_markers = apply_markers,
+       .on_stop = [&page] { (*page)->report_exit(); },
+       .shut_down = shut_down,
+       .metrics_address = node->metrics_address,
+       .metric_sources = list_metric_sources(process, cluster, *node, take_snapshot)});
 }
 
 }  // namespace
@@ -158,8 +184,14 @@ Status run_shelf(const ClusterConfig& cluster, const DaemonOptions& options) {
     servers[index]->set_data_write_limit(
         divide_rounding_up(markers.write_limit_bytes_per_second, servers.size()));
   };
+  const auto take_snapshot = [&servers](const PoolLocator& pool) {
+    return std::bind_front(add_shelf_metrics, servers[pool.pool_index]->get_statistics());
+  };
   return process.run_until_stopped(
-      {.marker_directory = node->directory, .apply_markers = apply_markers});
+      {.marker_directory = node->directory,
+       .apply_markers = apply_markers,
+       .metrics_address = node->metrics_address,
+       .metric_sources = list_metric_sources(process, cluster, *node, take_snapshot)});
 }
 
 Status run_watchdog(const ClusterConfig& cluster, const DaemonOptions& options) {
@@ -181,7 +213,15 @@ Status run_watchdog(const ClusterConfig& cluster, const DaemonOptions& options) 
     return Status();
   });
   if (!started) return started;
-  return process.run_until_stopped({});
+  const PairConfig& pair = cluster.pairs[node->pair_index];
+  const MetricSource source{.runtime = &process.get_runtime(0),
+                            .labels = {{"node", node->name}, {"pair", pair.name}},
+                            .take_snapshot = [&] {
+                              return std::bind_front(add_watchdog_metrics, watchdog->get_report());
+                            }};
+  return process.run_until_stopped(
+      {.metrics_address = get_watchdog_metrics_address(pair.controllers[node->node_index]),
+       .metric_sources = {source}});
 }
 
 }  // namespace pairstore

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "base/error.h"
+#include "base/logger.h"
 
 namespace pairstore {
 namespace {
@@ -37,10 +38,14 @@ class ProcessEnvironment::AsyncLogging {
     auto logger = std::make_shared<spdlog::async_logger>(
         "daemon", std::make_shared<spdlog::sinks::stderr_sink_st>(), thread_pool_,
         spdlog::async_overflow_policy::overrun_oldest);
-    logger->set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
+    logger->set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%fZ",%v})", spdlog::pattern_time_type::utc);
+    set_log_format(LogFormat::kJsonMembers);
     spdlog::set_default_logger(std::move(logger));
   }
-  ~AsyncLogging() { spdlog::set_default_logger(previous_logger_); }
+  ~AsyncLogging() {
+    spdlog::set_default_logger(previous_logger_);
+    set_log_format(LogFormat::kText);
+  }
 
  private:
   std::shared_ptr<spdlog::logger> previous_logger_ = spdlog::default_logger();

@@ -55,9 +55,17 @@ Status assign_ports(ClusterConfig& config, uint64_t base_port) {
     }
     for (ShelfConfig& shelf : pair.shelves) shelf.address = allocate_address();
     for (ControllerConfig& node : pair.controllers) node.nvme_address = allocate_address();
+    for (ControllerConfig& controller : pair.controllers) {
+      controller.metrics_address = allocate_ports(1);
+      controller.watchdog_metrics_address = allocate_ports(1);
+    }
+    for (ShelfConfig& shelf : pair.shelves) shelf.metrics_address = allocate_ports(1);
     if (&pair != &config.pairs.front()) continue;
     // These follow the first pair, so that adding a pair changes no other node's port.
-    for (ManagerConfig& manager : config.managers) manager.address = allocate_ports(1);
+    for (ManagerConfig& manager : config.managers) {
+      manager.address = allocate_ports(1);
+      manager.metrics_address = allocate_ports(1);
+    }
     for (EtcdMemberConfig& member : config.etcd_members) member.address = allocate_ports(2);
   }
   if (next_port - 1 <= UINT16_MAX) return {};

@@ -41,6 +41,7 @@ void wait_for_stop_signal() {
 
 // Serves volumes until wait_for_stop, which runs on a thread of its own, has returned.
 Status serve_volumes(std::span<const VolumeDescription> volumes, const std::string& socket_path,
+                     const std::optional<Address>& metrics_address,
                      const std::function<Status()>& wait_for_stop,
                      const DeviceAttachment* attachment = nullptr) {
   const auto instance_name = make_instance_name(socket_path);
@@ -49,7 +50,9 @@ Status serve_volumes(std::span<const VolumeDescription> volumes, const std::stri
   const auto runtime = UringRuntime::create();
   if (!runtime) return forward_error(runtime);
   const NbdLimits limits;
-  auto workers = start_worker_group(**runtime, volumes, *instance_name, limits);
+  std::vector<MetricSource> metric_sources{
+      {.runtime = runtime->get(), .labels = {{"loop", "listener"}}}};
+  auto workers = start_worker_group(**runtime, volumes, *instance_name, limits, metric_sources);
   if (!workers) return forward_error(workers);
 
   ClusterClient handshake_client(**runtime, *volumes.front().pool.cluster);
@@ -60,6 +63,9 @@ Status serve_volumes(std::span<const VolumeDescription> volumes, const std::stri
   const auto server =
       start_nbd_server(**runtime, {.host = socket_path}, exports, limits, std::move(*workers));
   if (!server) return forward_error(server);
+  const auto metrics_server =
+      metrics_address ? start_metrics_server(*metrics_address, metric_sources) : nullptr;
+  if (!metrics_server) return forward_error(metrics_server);
 
   auto result = std::async(std::launch::async, [&] {
     Status status = wait_for_stop();
@@ -76,8 +82,9 @@ Status serve_volumes(std::span<const VolumeDescription> volumes, const std::stri
 }  // namespace
 
 Status run_socket_gateway(std::span<const VolumeDescription> volumes,
-                          const std::string& socket_path) {
-  return serve_volumes(volumes, socket_path, [&]() -> Status {
+                          const std::string& socket_path,
+                          const std::optional<Address>& metrics_address) {
+  return serve_volumes(volumes, socket_path, metrics_address, [&]() -> Status {
     for (const VolumeDescription& volume : volumes) {
       Logger("nbd").log_info("serving nbd+unix:///{}?socket={}", volume.name, socket_path);
     }
@@ -86,7 +93,8 @@ Status run_socket_gateway(std::span<const VolumeDescription> volumes,
   });
 }
 
-Status run_device_gateway(const VolumeDescription& volume, const KernelDevice& device) {
+Status run_device_gateway(const VolumeDescription& volume, const KernelDevice& device,
+                          const std::optional<Address>& metrics_address) {
   // Otherwise an allocation here could wait for writeback to the device. Threads inherit the flag.
   if (prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL) != 0) {
     return make_error(ErrorCode::kPermissionDenied, "cannot serve {}: {}; run as root",
@@ -100,7 +108,7 @@ Status run_device_gateway(const VolumeDescription& volume, const KernelDevice& d
     wait_for_stop_signal();
     return attachment.release_device();
   };
-  return serve_volumes({&volume, 1}, socket_path, use_device, &attachment);
+  return serve_volumes({&volume, 1}, socket_path, metrics_address, use_device, &attachment);
 }
 
 }  // namespace pairstore

@@ -7,7 +7,9 @@ namespace pairstore {
 
 // Both serve until SIGTERM or SIGINT, and must be called before any other thread exists.
 Status run_socket_gateway(std::span<const VolumeDescription> volumes,
-                          const std::string& socket_path);
-Status run_device_gateway(const VolumeDescription& volume, const KernelDevice& device);
+                          const std::string& socket_path,
+                          const std::optional<Address>& metrics_address);
+Status run_device_gateway(const VolumeDescription& volume, const KernelDevice& device,
+                          const std::optional<Address>& metrics_address);
 
 }  // namespace pairstore

@@ -40,8 +40,31 @@ class Worker final : public nbd::ConnectionServer {
     co_await task;
   }
 
+  MetricSource make_metric_source(size_t worker_index) {
+    return {.runtime = runtime_.get(),
+            .labels = {{"loop", fmt::format("worker{}", worker_index)}},
+            .take_snapshot = [this] { return take_metric_snapshot(); }};
+  }
+
  private:
   using StartTask = std::move_only_function<Task<Status>()>;
+
+  [[nodiscard]] MetricSnapshot take_metric_snapshot() const {
+    std::map<std::string, PoolClientStatistics> totals;
+    for (const auto& [pool_name, client] : pool_clients_) {
+      const PoolClientStatistics statistics = client->get_statistics();
+      totals[pool_name].resend_count += statistics.resend_count;
+      totals[pool_name].is_relayed |= statistics.is_relayed;
+    }
+    return [totals](MetricSet& metrics) {
+      for (const auto& [pool_name, total] : totals) {
+        metrics.add_gauge("gateway_pool_relayed", "1 if the owner is reached through its partner.",
+                          total.is_relayed, {{"pool", pool_name}});
+        metrics.add_counter("gateway_resent_requests_total", "Requests sent again after a failure.",
+                            total.resend_count, {{"pool", pool_name}});
+      }
+    };
+  }
 
   std::vector<NbdExport> create_exports(std::span<const VolumeDescription> volumes,
                                         const std::string& instance_name) {
@@ -51,6 +74,7 @@ class Worker final : public nbd::ConnectionServer {
           .pool_options = {.instance_name = fmt::format("{}:{}", instance_name, volume.name)}};
       exports.push_back(
           make_export(clients_.emplace_back(*runtime_, *volume.pool.cluster, options), volume));
+      pool_clients_.emplace_back(volume.pool.get_pool().name, exports.back().client);
     }
     return exports;
   }
@@ -84,8 +108,9 @@ class Worker final : public nbd::ConnectionServer {
 
   UringRuntime& listener_runtime_;
   std::unique_ptr<UringRuntime> runtime_;
-  // While thread_ runs, only it uses these three.
+  // While thread_ runs, only it uses these four.
   std::deque<ClusterClient> clients_;
+  std::vector<std::pair<std::string, const PoolClient*>> pool_clients_;  // With each pool's name.
   nbd::TransmissionServer server_;
   std::vector<Task<>> tasks_;
   std::jthread thread_;
@@ -127,7 +152,7 @@ NbdExport make_export(ClusterClient& client, const VolumeDescription& volume) {
 
 Result<std::unique_ptr<nbd::ConnectionServer>> start_worker_group(
     UringRuntime& listener_runtime, std::span<const VolumeDescription> volumes,
-    const std::string& instance_name, NbdLimits limits) {
+    const std::string& instance_name, NbdLimits limits, std::vector<MetricSource>& metric_sources) {
   // Half of the cores are left to the NBD clients.
   const size_t worker_count =
       std::min(volumes.size(),
@@ -143,6 +168,7 @@ Result<std::unique_ptr<nbd::ConnectionServer>> start_worker_group(
     if (!runtime) return forward_error(runtime);
     workers.push_back(std::make_unique<Worker>(listener_runtime, std::move(*runtime),
                                                worker_volumes, instance_name, limits));
+    metric_sources.push_back(workers.back()->make_metric_source(workers.size() - 1));
   }
   return std::make_unique<WorkerGroup>(std::move(workers));
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/cluster_client.h"
+#include "metrics/metrics_server.h"
 #include "nbd/connection_server.h"
 #include "uring/uring_runtime.h"
 
@@ -14,9 +15,9 @@ NbdExport make_export(ClusterClient& client, const VolumeDescription& volume);
 // One thread serves all connections of a volume, so it can order their requests across a reconnect.
 // Each volume has its own session, named after instance_name and the volume, so a restart fences
 // the volume's earlier writes whichever thread sent them. The threads share the memory limit
-// equally.
+// equally. metric_sources receives an entry for each thread.
 Result<std::unique_ptr<nbd::ConnectionServer>> start_worker_group(
     UringRuntime& listener_runtime, std::span<const VolumeDescription> volumes,
-    const std::string& instance_name, NbdLimits limits);
+    const std::string& instance_name, NbdLimits limits, std::vector<MetricSource>& metric_sources);
 
 }  // namespace pairstore

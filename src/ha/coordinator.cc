@@ -4,15 +4,23 @@
 #include "journal/position_encoding.h"
 
 namespace pairstore {
+namespace {
+
+Logger make_pool_logger(const Coordinator::Options& options) {
+  const std::string& name = options.pool.get_pair().controllers[options.controller_index].name;
+  return Logger(name + " " + options.pool.get_pool().name, &options.events)
+      .make_event_logger("ownership");
+}
+
+}  // namespace
 
 Coordinator::Coordinator(const Options& options)
-    : logger_(fmt::format("{} {}",
-                          options.pool.get_pair().controllers[options.controller_index].name,
-                          options.pool.get_pool().name)),
+    : logger_(make_pool_logger(options)),
       replica_(options.journal),
-      shelves_(connect_to_shelves(options.runtime, options.pool, logger_)),
+      shelves_(
+          connect_to_shelves(options.runtime, options.pool, logger_.make_event_logger("shelf"))),
       partner_(options.runtime, options.link_network, options.pool, 1 - options.controller_index,
-               logger_,
+               logger_.make_event_logger("alert"),
                {.get_local_status = [this] { return get_peer_status(); },
                 .on_change =
                     [this] {
@@ -104,7 +112,8 @@ Task<> Coordinator::own_pool(const TakeoverRequest& request) {
 }
 
 Task<> Coordinator::take_and_serve_pool(const TakeoverRequest& request) {
-  const Result<TakeoverResult> result = co_await take_pool(node_, *ownership_, request);
+  TakeoverTrace trace(node_, get_record(), request.detection_time);
+  const Result<TakeoverResult> result = co_await take_pool(node_, *ownership_, request, trace);
   const auto takeover = operator_takeover_.lock();
   if (takeover && (result || (request == takeover->request && !result.error().is_retryable()))) {
     takeover->result = result;
@@ -123,6 +132,8 @@ Task<> Coordinator::take_and_serve_pool(const TakeoverRequest& request) {
   announcement.set_data_generation(get_record().data_generation());
   hosts_.set_pool_state(&replica_.state);
   hosts_.start_serving(ownership_->get_server(), announcement);
+  trace.finish_phase("resume");
+  trace.log_event(ownership_->get_epoch(), request.reason);
   record_probe("takeover.serving");
   partner_.publish_status();
   co_await serve_until_handover();

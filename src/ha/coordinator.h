@@ -19,6 +19,7 @@ class Coordinator {
     std::string master_key;
     JournalRegion& journal;
     HostFrontEnd& hosts;
+    EventSink& events;
   };
 
   explicit Coordinator(const Options& options);

@@ -37,7 +37,7 @@ Task<Status> Ownership::open_store() {
       .runtime = node_.runtime,
       .disks = mailbox_.get_reservation(),
       .pool = node_.pool,
-      .logger = node_.logger,
+      .logger = node_.logger.make_event_logger("disk"),
       .request_checkpoint = [this] { request_checkpoint(); },
       .commit_root = [this](std::string root) { return commit_store_root(std::move(root)); },
   });
@@ -101,8 +101,9 @@ void Ownership::end_epoch(const Error& cause) {
 
 void Ownership::handle_shelf_change(size_t shelf_index) {
   if (mailbox_.is_repairing(shelf_index)) {
-    node_.logger.log_warning("{} has an empty or rolled-back disk; repairing it",
-                             node_.shelves[shelf_index]->get_name());
+    node_.logger.make_event_logger("disk").log_warning(
+        "{} has an empty or rolled-back disk; repairing it",
+        node_.shelves[shelf_index]->get_name());
     request_checkpoint();
   }
   if (store_) store_->handle_disk_state_change();

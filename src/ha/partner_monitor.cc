@@ -80,6 +80,12 @@ const proto::PeerStatus* PartnerMonitor::find_standby_status(Epoch epoch) const 
   return &*status_;
 }
 
+std::optional<Duration> PartnerMonitor::get_failure_age(Epoch epoch) const {
+  if (get_alert()) return runtime_.get_time() - reported_state_time_;
+  if (find_standby_status(epoch) != nullptr) return runtime_.get_time() - status_change_time_;
+  return std::nullopt;
+}
+
 void PartnerMonitor::request_test_alert() {
   if (!watchdog_connection_) return;
   proto::WatchdogReply reply;
@@ -132,8 +138,11 @@ void PartnerMonitor::handle_heartbeat(FrameType type, ByteSpan body) {
   incoming_silence_.record_activity();
   const bool has_changed =
       !status_ || get_takeover_inputs(*status_) != get_takeover_inputs(*status);
+  if (!status_) logger_.log_info("the link to {} is up", partner_endpoint_.node_name);
   status_ = std::move(status);
-  if (has_changed) callbacks_.on_change();
+  if (!has_changed) return;
+  status_change_time_ = runtime_.get_time();
+  callbacks_.on_change();
 }
 
 void PartnerMonitor::handle_report(FrameType type, ByteSpan body) {
@@ -148,6 +157,12 @@ void PartnerMonitor::handle_report(FrameType type, ByteSpan body) {
   const bool is_test_alert = report->is_test_alert();
   if (is_test_alert) ++test_alert_count_;
   const auto previous_alert = get_alert();
+  if (!report_) logger_.log_info("the watchdog of {} reports", partner_endpoint_.node_name);
+  if (!report_ || report_->state() != report->state()) {
+    const bool is_hung = report->state() == proto::WatchdogReport::STATE_HUNG;
+    reported_state_time_ =
+        runtime_.get_time() - (is_hung ? settings_.watchdog.hang_timeout : Duration());
+  }
   report_ = std::move(report);
   const auto alert = get_alert();
   if (alert && alert != previous_alert) {

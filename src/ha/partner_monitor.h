@@ -38,6 +38,8 @@ class PartnerMonitor {
   [[nodiscard]] std::optional<std::string_view> get_alert() const;
   // Returns the status if the partner is running, does not hold the pool, and has seen epoch.
   [[nodiscard]] const proto::PeerStatus* find_standby_status(Epoch epoch) const;
+  // The time since the partner exited, hung or released epoch. Nullopt if none of these is known.
+  [[nodiscard]] std::optional<Duration> get_failure_age(Epoch epoch) const;
 
   [[nodiscard]] bool is_watchdog_up() const { return watchdog_connection_ && report_; }
   void request_test_alert();
@@ -63,10 +65,12 @@ class PartnerMonitor {
   std::unique_ptr<Connection> incoming_connection_;
   SilenceDetector incoming_silence_;
   std::optional<proto::PeerStatus> status_;
+  TimePoint status_change_time_;
 
   std::unique_ptr<Connection> watchdog_connection_;
   SilenceDetector watchdog_silence_;
   std::optional<proto::WatchdogReport> report_;
+  TimePoint reported_state_time_;  // When the partner entered the state in report_.
   uint64_t test_alert_count_ = 0;
 
   PeriodicTimer tick_timer_;

@@ -28,7 +28,8 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
       ring_(node.replica.get_ring()),
       mailbox_(mailbox),
       callbacks_(std::move(callbacks)),
-      disk_log_(node.runtime, ring_, mailbox.get_reservation(), node.logger,
+      disk_log_(node.runtime, ring_, mailbox.get_reservation(),
+                node.logger.make_event_logger("disk"),
                 [this] {
                   advance_commit();
                   request_commit();
@@ -131,7 +132,8 @@ Task<> Replicator::resynchronize_mirror() {
   if (!is_mirror_working()) co_return;
 
   record_probe("resync.finished");
-  node_.logger.log_info("the mirror on {} is in sync", node_.get_partner_name());
+  node_.logger.make_event_logger("mirror").log_info("the mirror on {} is in sync",
+                                                    node_.get_partner_name());
   disk_log_.stop();
   advance_commit();
 }
@@ -139,7 +141,8 @@ Task<> Replicator::resynchronize_mirror() {
 Task<> Replicator::mark_mirror_stale() {
   record_probe("mirror.lost");
   const Error failure = mirror_->get_failure().value_or(Error());
-  node_.logger.log_warning("lost the mirror on {}: {}", node_.get_partner_name(), failure.message);
+  node_.logger.make_event_logger("mirror").log_warning("lost the mirror on {}: {}",
+                                                       node_.get_partner_name(), failure.message);
   // If this controller can send but not receive, writing stale would only prevent the takeover.
   if (failure.code == ErrorCode::kTimeout) co_await mailbox_.wait_until_majority_answers();
   const bool was_logging = disk_log_.is_running();

@@ -60,7 +60,9 @@ std::optional<TakeoverRequest> Standby::decide_takeover() {
   auto reason = record_.current_owner() == node_.get_name() ? find_reason_as_owner()
                                                             : find_reason_as_partner();
   if (!reason) return std::nullopt;
-  return TakeoverRequest{.reason = std::move(*reason), .observed_epoch = record_.epoch()};
+  return TakeoverRequest{.reason = std::move(*reason),
+                         .observed_epoch = record_.epoch(),
+                         .detection_time = get_detection_time()};
 }
 
 Duration Standby::get_poll_delay() const {
@@ -162,6 +164,13 @@ std::optional<std::string> Standby::find_reason_as_partner() const {
     if (is_in_sync ? !is_preferred_over(*owner) : owner->can_take_pool()) return std::nullopt;
   }
   return fmt::format("from {}: {}", node_.get_partner_name(), *failure);
+}
+
+Duration Standby::get_detection_time() const {
+  if (record_.current_owner() == node_.get_name()) return {};
+  // Without an alert or a handover, the mailbox heartbeats have just timed out.
+  return node_.partner.get_failure_age(record_.epoch())
+      .value_or(node_.get_settings().detection.peer_timeout);
 }
 
 bool Standby::is_preferred_over(const proto::PeerStatus& partner) const {

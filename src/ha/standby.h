@@ -43,6 +43,7 @@ class Standby {
   Task<Status> evaluate_readiness(const proto::MailboxRecord& record);
   [[nodiscard]] std::optional<std::string> find_reason_as_owner();
   [[nodiscard]] std::optional<std::string> find_reason_as_partner() const;
+  [[nodiscard]] Duration get_detection_time() const;
   // Of two running controllers, neither of which serves an in_sync pool, true for the one to take
   // it.
   [[nodiscard]] bool is_preferred_over(const proto::PeerStatus& partner) const;

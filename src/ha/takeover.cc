@@ -9,24 +9,6 @@ namespace {
 
 constexpr size_t kReplayedRecordsPerYield = 4096;
 
-// Measures the phases of a takeover, for the log.
-class PhaseTimer {
- public:
-  explicit PhaseTimer(const Clock& clock) : clock_(clock), phase_start_(clock.get_time()) {}
-
-  void finish_phase(std::string_view name) {
-    const TimePoint now = clock_.get_time();
-    summary_ +=
-        fmt::format(" {}_ms={:.2f}", name, to_milliseconds(now - std::exchange(phase_start_, now)));
-  }
-  [[nodiscard]] const std::string& get_summary() const { return summary_; }
-
- private:
-  const Clock& clock_;
-  TimePoint phase_start_;
-  std::string summary_;
-};
-
 bool is_in_sync(const proto::MailboxRecord& record) {
   return record.mirror_state() == proto::MIRROR_STATE_IN_SYNC;
 }
@@ -192,8 +174,7 @@ Status check_journal_complete(const NodeContext& node, const proto::MailboxRecor
 }
 
 Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Ownership& ownership,
-                                       const TakeoverRequest& request) {
-  PhaseTimer timer(node.runtime);
+                                       const TakeoverRequest& request, TakeoverTrace& trace) {
   Mailbox& mailbox = ownership.get_mailbox();
 
   // Step 3: fence the former owner, and check the record again.
@@ -210,7 +191,7 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Ownership& owner
     record_probe("takeover.refused_after_reserve");
     co_return make_error(ErrorCode::kUnavailable, "{}", status.error().message);
   }
-  timer.finish_phase("fence");
+  trace.finish_phase("fence");
 
   // Step 4: find the end of the journal, and make sure that nothing before it is missing.
   status = co_await recover_journal(node, mailbox, adopted);
@@ -223,30 +204,25 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Ownership& owner
     if (!request.accept_data_loss) co_return forward_error(status);
   }
   TakeoverResult result{.data_loss = has_lost_data ? describe_data_loss(node, adopted) : ""};
-  timer.finish_phase("recover");
+  trace.finish_phase("recover");
 
   // Step 5: become the owner.
   const JournalPosition committed = write_ownership_record(node, mailbox, adopted, has_lost_data);
   co_await mailbox.wait_until_durable();
   record_probe("takeover.record_written");
   if (has_lost_data) node.logger.log_error("{}", result.data_loss);
-  timer.finish_phase("record");
+  trace.finish_phase("record");
 
   // Step 6: open the checkpoint, and apply the journal to it in memory.
   status = co_await ownership.open_store();
   if (!status) co_return forward_error(status);
-  timer.finish_phase("open");
+  trace.finish_phase("open");
   status =
       co_await replay_journal(node, ownership.get_store(), decode_position(adopted.checkpoint()));
   if (!status) co_return forward_error(status);
   node.replica.committed = committed;
   node.replica.is_indexed = true;
-  timer.finish_phase("replay");
-
-  node.logger.log_info("took the pool at epoch {} and LSN {} ({}):{} journal_bytes={}",
-                       ownership.get_epoch(), node.replica.get_ring().get_head().lsn,
-                       request.reason, timer.get_summary(),
-                       node.replica.get_ring().get_used_bytes());
+  trace.finish_phase("replay");
   co_return result;
 }
 

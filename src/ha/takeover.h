@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ha/ownership.h"
+#include "ha/takeover_trace.h"
 
 namespace pairstore {
 
@@ -11,6 +12,8 @@ struct TakeoverRequest {
   Epoch observed_epoch = 0;
   bool from_disk_log = false;
   bool accept_data_loss = false;
+  // From the first sign of the owner's failure to the decision. Zero if there was no failure.
+  Duration detection_time{};
 
   bool operator==(const TakeoverRequest&) const = default;
 };
@@ -30,6 +33,6 @@ Status check_journal_complete(const NodeContext& node, const proto::MailboxRecor
 // Steps 3 to 6. The caller has done step 1 and closed the mirror connection, which is step 2,
 // before it created ownership. On success, ownership is ready to serve.
 Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Ownership& ownership,
-                                       const TakeoverRequest& request);
+                                       const TakeoverRequest& request, TakeoverTrace& trace);
 
 }  // namespace pairstore

@@ -29,6 +29,8 @@ class Clock {
 
   // Monotonic, with an arbitrary origin. Clocks of different processes are not comparable.
   [[nodiscard]] virtual TimePoint get_time() const = 0;
+  // The time at which the event loop found the events that it is handling. Cheaper than get_time().
+  [[nodiscard]] virtual TimePoint get_wake_time() const { return get_time(); }
   virtual std::unique_ptr<Timer> create_timer(Callback<> on_expiry) = 0;
 };
 

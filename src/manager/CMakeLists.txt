@@ -1,1 +1,2 @@
-pairstore_add_library(manager pairstore_catalog pairstore_daemon pairstore_migration)
+pairstore_add_library(manager pairstore_catalog pairstore_console pairstore_daemon
+                      pairstore_migration)

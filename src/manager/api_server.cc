@@ -19,6 +19,11 @@ constexpr size_t kMaxRequestIdLength = 128;
 constexpr size_t kMaxAuditedTextLength = 512;
 constexpr Duration kSocketTimeout = std::chrono::seconds(5);
 constexpr int kUnauthorizedStatus = 401;
+// The console may load only its own files, and cannot turn a string into markup or code.
+constexpr const char* kContentSecurityPolicy =
+    "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+    "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+    "require-trusted-types-for 'script'; trusted-types 'none'";
 
 std::string get_encoded_path(const httplib::Request& message) {
   return message.target.substr(0, message.target.find('?'));
@@ -27,6 +32,9 @@ std::string get_encoded_path(const httplib::Request& message) {
 void write_response(const ApiResponse& response, httplib::Response& message) {
   message.status = response.status;
   message.set_content(response.body, response.content_type);
+  message.set_header("Cache-Control", "no-store");
+  message.set_header("Content-Security-Policy", kContentSecurityPolicy);
+  message.set_header("X-Content-Type-Options", "nosniff");
   if (response.status == kUnauthorizedStatus) message.set_header("WWW-Authenticate", "Bearer");
 }
 
@@ -74,6 +82,8 @@ class Exchange {
     }
     if (principal_.role < route->required_role) return make_refusal(route->required_role);
     if (const Status parsed = parse_request(); !parsed) return forward_error(parsed);
+    request_.token_name = principal_.name;
+    request_.token_role = format_role(principal_.role);
     return route->handle(manager_, request_);
   }
 
@@ -143,41 +153,31 @@ class Exchange {
 ApiServer::ApiServer(Manager& manager, AuditLog audit_log)
     : manager_(manager), audit_log_(std::move(audit_log)) {}
 
-ApiServer::~ApiServer() {
-  if (server_) server_->stop();
-}
+ApiServer::~ApiServer() = default;
 
 Status ApiServer::start_listening(const Address& address) {
   auto server = create_http_server(address);
   if (!server) return forward_error(server);
   server_ = std::move(*server);
-  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  // An idle connection would occupy a thread.
-  server_->set_keep_alive_max_count(1);
   server_->set_payload_max_length(kMaxBodySize);
-  server_->set_read_timeout(kSocketTimeout).set_write_timeout(kSocketTimeout);
-  server_->set_tcp_nodelay(true);
   install_handlers();
-
-  // The library's default, SO_REUSEPORT, would let two managers share a port.
-  const auto listener = std::make_shared<int>();
-  server_->set_socket_options([listener](int descriptor) {
-    const int enabled = 1;
-    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-    *listener = descriptor;
-  });
-  // The second call replaces the backlog of 5 that is compiled into the library.
-  if (!server_->bind_to_port(address.host, address.port) || listen(*listener, SOMAXCONN) != 0) {
-    return make_error(ErrorCode::kUnavailable,
-                      "cannot listen on {}; check that the address is local and not in use",
-                      address.to_string());
-  }
-  accept_thread_ = std::jthread([this] { PAIRSTORE_CHECK(server_->listen_after_bind()); });
-  while (!server_->is_running()) std::this_thread::yield();  // Until then, stop() has no effect.
+  auto thread = start_http_server(*server_, address, kThreadCount, kSocketTimeout);
+  if (!thread) return forward_error(thread);
+  accept_thread_ = std::move(*thread);
   return {};
 }
 
+void ApiServer::add_metrics(MetricSet& metrics) const {
+  for (const size_t digit : {2, 4, 5}) {
+    metrics.add_counter("manager_responses_total", "HTTP responses of the REST API.",
+                        response_counts_[digit].load(), {{"status", fmt::format("{}xx", digit)}});
+  }
+}
+
 void ApiServer::install_handlers() {
+  server_->set_logger([this](const httplib::Request&, const httplib::Response& reply) {
+    ++response_counts_.at(reply.status / 100);
+  });
   const auto handle_request = [this](const httplib::Request& message, httplib::Response& reply) {
     Exchange exchange(manager_, message);
     exchange.send_response(exchange.compute_response(), audit_log_, reply);

@@ -4,6 +4,7 @@
 
 #include "audit/audit_log.h"
 #include "manager/manager.h"
+#include "metrics/metric_set.h"
 
 namespace httplib {
 class Server;
@@ -19,12 +20,15 @@ class ApiServer {
   ~ApiServer();
 
   Status start_listening(const Address& address);
+  // Thread-safe.
+  void add_metrics(MetricSet& metrics) const;
 
  private:
   void install_handlers();
 
   Manager& manager_;
   AuditLog audit_log_;
+  std::array<std::atomic<uint64_t>, 6> response_counts_{};  // By the first digit of the status.
   std::unique_ptr<httplib::Server> server_;
   std::jthread accept_thread_;
 };

@@ -2,6 +2,7 @@
 
 #include "config/config_file.h"
 #include "config/tls_config.h"
+#include "config/topology.h"
 #include "daemon/daemon_process.h"
 #include "manager/api_server.h"
 #include "manager/reconciler.h"
@@ -28,7 +29,14 @@ Status run_manager(const ClusterConfig& cluster, const DaemonOptions& options) {
   const Reconciler reconciler(manager, process.get_logger());
   Status status = server.start_listening(add_tls_options(cluster, node->name, node->address));
   if (status) status = process.start_services(/*loop_count=*/0, nullptr);
-  if (status) status = process.run_until_stopped({});
+  const MetricSource source{
+      .runtime = &manager.pools.get_runtime(),
+      .labels = {{"node", node->name}},
+      .take_snapshot = [&server] { return std::bind_front(&ApiServer::add_metrics, &server); }};
+  if (status) {
+    status = process.run_until_stopped(
+        {.metrics_address = get_metrics_address(*node), .metric_sources = {source}});
+  }
   manager.pools.cancel_tasks();
   return status;
 }

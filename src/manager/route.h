@@ -22,6 +22,8 @@ std::vector<Route> list_snapshot_routes();
 std::vector<Route> list_pair_routes();
 std::vector<Route> list_move_routes();
 std::vector<Route> list_token_routes();
+std::vector<Route> list_monitoring_routes();
+std::vector<Route> list_console_routes();
 
 // Returns the route for request, and adds the variables of its path to request.parameters.
 Result<Route> match_route(ApiRequest& request);

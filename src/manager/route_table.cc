@@ -37,6 +37,8 @@ const std::vector<Route>& get_routes() {
              list_pair_routes,
              list_move_routes,
              list_token_routes,
+             list_monitoring_routes,
+             list_console_routes,
          }) {
       std::ranges::copy(list_routes(), std::back_inserter(all_routes));
     }

@@ -33,6 +33,7 @@ void PoolSession::postpone_expiry() {
 void PoolSession::send_request(const HostRequest& request, ByteSpan payload) {
   const RequestContext context{.connection_id = options_.connection_id,
                                .request = request,
+                               .arrival_time = options_.clock.get_wake_time(),
                                .credential_id = options_.credential_id};
   options_.server.handle_request(context, payload);
 }

@@ -16,6 +16,7 @@ namespace pairstore {
 struct RequestContext {
   uint64_t connection_id;
   HostRequest request;
+  TimePoint arrival_time;
   CredentialId credential_id;  // Of the connection's principal.
 };
 

@@ -55,6 +55,14 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
     throttle_.set_limit(bytes_per_second);
   }
 
+  [[nodiscard]] ShelfStatistics get_statistics() const override {
+    ShelfStatistics statistics = statistics_;
+    statistics.reserved_epoch = disks_.get_reserved_epoch();
+    statistics.failed_disk_count = std::ranges::count_if(
+        disks_.get_state().disks(), [](const auto& disk) { return !disk.failure().empty(); });
+    return statistics;
+  }
+
  private:
   void handle_request(const ReceivedShelfRequest& request, ByteSpan payload) override {
     // Replies to later requests would hide from the controller that an earlier one is stalled.
@@ -123,6 +131,7 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
     const size_t length = is_read ? request.length : payload.size();
     if (auto status = check_range(disk.get_config(), request.offset, length); !status)
       return status;
+    (is_read ? statistics_.read_bytes : statistics_.written_bytes) += length;
     if (is_read) {
       disk.read(request.offset, length,
                 std::bind_front(&PoolShelfServer::send_reply, this, request));
@@ -188,6 +197,8 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
   }
 
   void send_reply(const ReceivedShelfRequest& request, const Result<ByteSpan>& result) {
+    ++statistics_.reply_count;
+    if (!result) ++statistics_.error_count;
     connections_.send_reply(request, disks_.get_reserved_epoch(), result);
   }
 
@@ -198,6 +209,7 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
   Runtime& runtime_;
   Endpoint endpoint_;
   Logger logger_;
+  ShelfStatistics statistics_;
   DiskSet disks_;
   ShelfConnections connections_;
   WriteThrottle throttle_;

@@ -7,6 +7,16 @@
 
 namespace pairstore {
 
+struct ShelfStatistics {
+  Epoch reserved_epoch = 0;
+  size_t failed_disk_count = 0;
+  // Since the server started.
+  uint64_t reply_count = 0;
+  uint64_t error_count = 0;
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;
+};
+
 // Serves shelf_protocol.h for the disks that one pool has in one shelf. Destroying it stops
 // serving.
 class ShelfServer {
@@ -15,6 +25,7 @@ class ShelfServer {
 
   // Limits the total rate of writes to this server's data disks. 0 removes the limit.
   virtual void set_data_write_limit(uint64_t bytes_per_second) = 0;
+  [[nodiscard]] virtual ShelfStatistics get_statistics() const = 0;
 };
 
 // Opens the disk files in the shelf's directory, which must exist, and listens. Labels are loaded

@@ -42,7 +42,7 @@ void ShelfClient::fail_request(Epoch epoch, ShelfCallback on_complete) {
 }
 
 void ShelfClient::disconnect(const Error& error) {
-  if (logger_ && (!last_error_ || last_error_->message != error.message)) {
+  if (logger_ && std::exchange(logged_error_, error.message) != error.message) {
     logger_->log_warning("{} is unavailable: {}", get_name(), error.message);
   }
   last_error_ = error;
@@ -148,6 +148,9 @@ void ShelfClient::handle_tick() {
 }
 
 void ShelfClient::set_connected(bool is_connected) {
+  if (logger_ && is_connected && !std::exchange(logged_error_, {}).empty()) {
+    logger_->log_info("{} is available again", get_name());
+  }
   if (std::exchange(is_connected_, is_connected) != is_connected && observer_ != nullptr) {
     observer_->handle_connection_change(shelf_index_);
   }

@@ -82,6 +82,7 @@ class ShelfClient {
   std::array<Channel, kChannelCount> channels_;
   bool is_connected_ = false;
   std::optional<Error> last_error_;
+  std::string logged_error_;  // Of the current outage.
   Epoch highest_epoch_ = 0;
   uint64_t last_request_id_ = 0;
   std::deque<PendingRequest> failed_requests_;

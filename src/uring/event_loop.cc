@@ -16,6 +16,7 @@ void EventLoop::run_iteration(Duration max_wait) {
   // Read before the handlers run: a timeout that expires during a slow handler must not fire until
   // the input that arrived in the meantime has been read.
   const TimePoint wake_time = get_time();
+  wake_time_ = wake_time;
   for (const epoll_event& event : ready_events_) {
     if (auto* source = static_cast<EventSource*>(event.data.ptr))
       source->handle_events(event.events);

@@ -26,6 +26,7 @@ class EventLoop {
   Clock& get_clock() { return timers_; }
   [[nodiscard]] TimePoint get_time() const { return timers_.get_time(); }
   [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
+  [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
   BufferPool& get_buffer_pool() { return buffer_pool_; }
 
  private:
@@ -42,6 +43,7 @@ class EventLoop {
   BufferPool buffer_pool_;
   TimerQueue timers_;
   PollPolicy poll_policy_;
+  TimePoint wake_time_;
   Duration busy_time_{};
   std::array<epoll_event, kMaxEventsPerIteration> event_storage_{};
   // In both lists, a source that is removed replaces its entry with a null pointer.

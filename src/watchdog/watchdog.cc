@@ -46,6 +46,8 @@ class PollingWatchdog final : public Watchdog {
     }
   }
 
+  [[nodiscard]] const Report& get_report() const override { return report_; }
+
  private:
   struct LoopProgress {
     std::optional<uint64_t> counter;

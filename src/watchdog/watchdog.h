@@ -5,6 +5,7 @@
 
 #include "config/cluster_config.h"
 #include "io/runtime.h"
+#include "protocol/watchdog.pb.h"
 
 namespace pairstore {
 
@@ -34,6 +35,7 @@ class Watchdog {
 
   // Observes the controller now instead of at the next poll. Call it when the controller exits.
   virtual void check_controller() = 0;
+  [[nodiscard]] virtual const proto::WatchdogReport& get_report() const = 0;
 };
 
 struct WatchdogOptions {

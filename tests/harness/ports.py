@@ -6,8 +6,13 @@ import socket
 from typing import Iterator
 
 PORTS_PER_RANGE = 128
-# Below the kernel's range of ephemeral ports.
-FIRST_PORTS = range(20000, 32000, PORTS_PER_RANGE)
+# Below the kernel's range of ephemeral ports. No range contains the default metrics ports of
+# another, which are 1000 and 2000 above a node's port.
+FIRST_PORTS = [
+    block_port + index * PORTS_PER_RANGE
+    for block_port in range(2000, 30000, 3000)
+    for index in range(1000 // PORTS_PER_RANGE)
+]
 
 
 def listen_on_port(port: int) -> socket.socket:
@@ -27,4 +32,4 @@ def reserve_ports() -> Iterator[int]:
                 continue
             yield lock_port + 1
             return
-    raise RuntimeError(f"no {PORTS_PER_RANGE} consecutive ports are free in {FIRST_PORTS}")
+    raise RuntimeError(f"no {PORTS_PER_RANGE} consecutive ports are free")

@@ -10,7 +10,8 @@
 
 int main(int argc, char** argv) {
   constexpr std::array kCommands{
-      pairstore::add_status_command,    pairstore::add_volume_commands,
+      pairstore::add_status_command,    pairstore::add_events_command,
+      pairstore::add_console_command,   pairstore::add_volume_commands,
       pairstore::add_snapshot_commands, pairstore::add_attach_command,
       pairstore::add_host_commands,     pairstore::add_certificate_commands,
       pairstore::add_failover_commands, pairstore::add_disk_commands,

@@ -1,0 +1,94 @@
+# Prometheus alert rules. docs/monitoring.md describes them. Give each cluster its own job name.
+groups:
+  - name: pairstore
+    rules:
+      # The shelves also export pairstore_loop_responsive, so this fires with both controllers down.
+      - alert: PairstorePoolOffline
+        expr: |
+          group by (job, pair, pool) (pairstore_loop_responsive{pool!=""})
+          unless on (job, pool) pairstore_pool_serving == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No controller serves {{ $labels.pool }}; `pairstore status` gives the reason."
+
+      - alert: PairstoreTakeoverImpossible
+        expr: |
+          group by (job, pair, pool) (pairstore_pool_serving == 1)
+          unless on (job, pool) pairstore_pool_takeover_ready == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pool }} would go offline if its owner failed."
+
+      - alert: PairstoreMirrorStale
+        expr: max by (job, pair, pool) (pairstore_pool_mirror_state{state="in_sync"}) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The journal mirror of {{ $labels.pool }} is not in sync."
+
+      - alert: PairstoreJournalFilling
+        expr: |
+          max by (job, pair, pool) (
+            pairstore_pool_journal_used_bytes / pairstore_pool_journal_size_bytes) > 0.8
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Hosts write to {{ $labels.pool }} faster than its shelves store the data."
+
+      - alert: PairstoreWatchdogSilent
+        expr: min by (job, pair, node) (pairstore_pool_partner_watchdog_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} gets no reports from its partner's watchdog."
+
+      - alert: PairstoreDiskFailed
+        expr: max by (job, pair, pool, disk) (pairstore_disk_in_service) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Data disk {{ $labels.disk }} is out of service."
+
+      - alert: PairstoreShelfDiskFailed
+        expr: sum by (job, pair, node) (pairstore_shelf_failed_disks) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} cannot use {{ $value }} of its disks; its log names them."
+
+      - alert: PairstoreShelfDown
+        expr: min by (job, pair, shelf) (pairstore_pool_shelf_up) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.shelf }} is unreachable or under repair."
+
+      - alert: PairstorePoolFilling
+        expr: |
+          max by (job, pair, pool) (pairstore_pool_used_bytes / pairstore_pool_capacity_bytes) > 0.8
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pool }} is {{ $value | humanizePercentage }} full."
+
+      - alert: PairstoreDataDamaged
+        expr: max by (job, pair, pool) (pairstore_pool_lost_rows) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A scrub of {{ $labels.pool }} found data that parity cannot repair."
+
+      - alert: PairstoreLoopHung
+        expr: min by (job, node) (pairstore_loop_responsive) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "An event loop of {{ $labels.node }} is unresponsive."
+
+      - alert: PairstoreNodeDown
+        expr: up{job=~"pairstore.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Prometheus cannot scrape {{ $labels.instance }}."

@@ -1,0 +1,228 @@
+# For `promtool test rules`. In each test, the lasting fault starts at minute 5.
+rule_files: [alerts.yml]
+tests:
+  - name: the partner cannot take the pool of a dead owner
+    interval: 1m
+    input_series:
+      - series: pairstore_loop_responsive{node="b", pool="p"}
+        values: 1x9
+      - series: pairstore_pool_serving{node="a", pool="p"}
+        values: 1x4 stale
+      - series: pairstore_pool_serving{node="b", pool="p"}
+        values: 0x9
+    alert_rule_test:
+      - {alertname: PairstorePoolOffline, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstorePoolOffline
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "No controller serves p; `pairstore status` gives the reason."
+
+  - name: both controllers are down
+    interval: 1m
+    input_series:
+      - series: pairstore_loop_responsive{node="shelf0", pool="p"}
+        values: 1x9
+      - series: pairstore_loop_responsive{node="manager"}
+        values: 1x9
+      - series: pairstore_pool_serving{node="a", pool="p"}
+        values: 1x4 stale
+    alert_rule_test:
+      - {alertname: PairstorePoolOffline, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstorePoolOffline
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "No controller serves p; `pairstore status` gives the reason."
+
+  - name: the partner is not ready
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_serving{node="a", pool="p"}
+        values: 1x9
+      - series: pairstore_pool_takeover_ready{node="a", pool="p"}
+        values: 0x9
+      - series: pairstore_pool_takeover_ready{node="b", pool="p"}
+        values: 1x4 0x4
+    alert_rule_test:
+      - {alertname: PairstoreTakeoverImpossible, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreTakeoverImpossible
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "p would go offline if its owner failed."
+
+  - name: the partner is down
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_serving{node="a", pool="p"}
+        values: 1x9
+      - series: pairstore_pool_takeover_ready{node="b", pool="p"}
+        values: 1x4 stale
+    alert_rule_test:
+      - {alertname: PairstoreTakeoverImpossible, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreTakeoverImpossible
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "p would go offline if its owner failed."
+
+  - name: the mirror is lost
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_mirror_state{pool="p", state="in_sync"}
+        values: 1x4 0x4
+      - series: pairstore_pool_mirror_state{pool="p", state="stale"}
+        values: 0x4 1x4
+    alert_rule_test:
+      - {alertname: PairstoreMirrorStale, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreMirrorStale
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: p}
+            exp_annotations:
+              summary: "The journal mirror of p is not in sync."
+
+  - name: the journal fills briefly, and then stays full
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_journal_used_bytes{pool="p"}
+        values: 10 10 90 90 10 90x4
+      - series: pairstore_pool_journal_size_bytes{pool="p"}
+        values: 100x9
+    alert_rule_test:
+      - {alertname: PairstoreJournalFilling, eval_time: 3m, exp_alerts: []}
+      - alertname: PairstoreJournalFilling
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: p}
+            exp_annotations:
+              summary: "Hosts write to p faster than its shelves store the data."
+
+  - name: a watchdog stops
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_partner_watchdog_up{node="b", pool="p"}
+        values: 1x4 0x4
+      - series: pairstore_pool_partner_watchdog_up{node="b", pool="q"}
+        values: 1x4 0x4
+    alert_rule_test:
+      - {alertname: PairstoreWatchdogSilent, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreWatchdogSilent
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: b}
+            exp_annotations:
+              summary: "b gets no reports from its partner's watchdog."
+
+  - name: a data disk fails
+    interval: 1m
+    input_series:
+      - series: pairstore_disk_in_service{disk="d0"}
+        values: 1x4 0x4
+      - series: pairstore_disk_in_service{disk="d1"}
+        values: 1x9
+    alert_rule_test:
+      - {alertname: PairstoreDiskFailed, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreDiskFailed
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, disk: d0}
+            exp_annotations:
+              summary: "Data disk d0 is out of service."
+
+  - name: a shelf reports a failed disk
+    interval: 1m
+    input_series:
+      - series: pairstore_shelf_failed_disks{node="shelf0"}
+        values: 0x4 1x4
+    alert_rule_test:
+      - {alertname: PairstoreShelfDiskFailed, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreShelfDiskFailed
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: shelf0}
+            exp_annotations:
+              summary: "shelf0 cannot use 1 of its disks; its log names them."
+
+  - name: one controller loses a shelf
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_shelf_up{node="a", shelf="shelf0"}
+        values: 1x9
+      - series: pairstore_pool_shelf_up{node="b", shelf="shelf0"}
+        values: 1x4 0x4
+    alert_rule_test:
+      - {alertname: PairstoreShelfDown, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreShelfDown
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, shelf: shelf0}
+            exp_annotations:
+              summary: "shelf0 is unreachable or under repair."
+
+  - name: a pool passes 80%
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_used_bytes{pool="p"}
+        values: 80x4 85x4
+      - series: pairstore_pool_capacity_bytes{pool="p"}
+        values: 100x9
+    alert_rule_test:
+      - {alertname: PairstorePoolFilling, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstorePoolFilling
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: p}
+            exp_annotations:
+              summary: "p is 85% full."
+
+  - name: a scrub finds lost rows
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_lost_rows{pool="p"}
+        values: 0x4 1x4
+    alert_rule_test:
+      - {alertname: PairstoreDataDamaged, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreDataDamaged
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "A scrub of p found data that parity cannot repair."
+
+  - name: one event loop hangs
+    interval: 1m
+    input_series:
+      - series: pairstore_loop_responsive{node="a", pool="p"}
+        values: 1x4 0x4
+      - series: pairstore_loop_responsive{node="a", pool="q"}
+        values: 1x9
+    alert_rule_test:
+      - {alertname: PairstoreLoopHung, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreLoopHung
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: a}
+            exp_annotations:
+              summary: "An event loop of a is unresponsive."
+
+  - name: a node exits
+    interval: 1m
+    input_series:
+      - series: up{job="pairstore", instance="a"}
+        values: 1x4 0x4
+      - series: up{job="other", instance="b"}
+        values: 0x9
+    alert_rule_test:
+      - {alertname: PairstoreNodeDown, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreNodeDown
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: pairstore, instance: a}
+            exp_annotations:
+              summary: "Prometheus cannot scrape a."

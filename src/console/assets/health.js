@@ -1,0 +1,71 @@
+// Derives each pair's takeover readiness from the cluster's status.
+import { formatPercent, formatSize } from "./format.js";
+
+/** @type {Problem} */
+const READY = { severity: "ok", label: "Takeover ready", reason: "" };
+
+/**
+ * In order of urgency. Each rule returns the reason, or false, for each part of a pair.
+ * @type {[Severity, string, (pair: Pair) => (string | false)[]][]}
+ */
+const RULES = [
+  ["critical", "Offline", ({ pools }) => pools.map((pool) =>
+    pool.state === "offline" && pool.reason)],
+  ["critical", "Takeover impossible", ({ pools }) => pools.map((pool) =>
+    pool.state === "online" && !pool.takeover_possible && pool.takeover_obstacle)],
+  ["critical", "Data damaged", ({ pools }) => pools.map((pool) =>
+    pool.lost_row_count > 0 && `${pool.name} has ${pool.lost_row_count} unrepairable rows`)],
+  ["warning", "Mirror not in sync", ({ pools }) => pools.map((pool) =>
+    pool.state === "online" && pool.takeover_possible && pool.mirror_state !== "in_sync" &&
+    `the mirror of ${pool.name} is ${pool.mirror_state}`)],
+  ["warning", "Shelf degraded", ({ shelves }) => shelves.map((shelf) =>
+    ["down", "repairing"].includes(shelf.state) && `${shelf.name} is ${shelf.state}`)],
+  ["warning", "Disk failed", ({ pools }) => pools.map((pool) =>
+    pool.failed_disk_count > 0 &&
+    `${pool.name} has ${pool.failed_disk_count} of its disks out of service`)],
+  ["warning", "Watchdog silent", ({ controllers }) => controllers.map((controller) =>
+    controller.watchdog === "down" && `a crash of ${controller.name} would be detected late`)],
+  ["warning", "High load", (pair) => [!pair.can_carry_takeover &&
+    `a takeover would load one controller to ${formatPercent(pair.survivor_load)}`]],
+  ["warning", "Reduced redundancy", ({ pools }) => pools.map((pool) =>
+    pool.degraded_bytes > 0 && `${pool.name} has ${formatSize(pool.degraded_bytes)} to rebuild`)],
+  ["warning", "Nearly full", ({ pools }) => pools.map((pool) => pool.nearly_full &&
+    `${pool.name} is ${formatPercent(pool.used_bytes / pool.capacity_bytes)} full`)],
+  ["warning", "Taken over", ({ pools }) => pools.map((pool) =>
+    pool.state === "online" && pool.current_owner !== pool.home_owner &&
+    `${pool.current_owner} serves for ${pool.home_owner} until giveback`)],
+  ["warning", "Handover vetoed", ({ pools }) => pools.map((pool) =>
+    pool.takeover_possible && pool.handover_veto)],
+];
+
+/**
+ * @param {ClusterStatus} status
+ * @returns {Pair[]}
+ */
+export function groupByPair(status) {
+  return status.pairs.map((pair) => {
+    const isInPair = (/** @type {{pair: string}} */ part) => part.pair === pair.name;
+    return {
+      ...pair,
+      controllers: status.controllers.filter(isInPair),
+      shelves: status.shelves.filter(isInPair),
+      pools: status.pools.filter(isInPair),
+    };
+  });
+}
+
+/**
+ * @param {Pair} pair
+ * @returns {Problem[]} The most urgent is first.
+ */
+export function listProblems(pair) {
+  return RULES.flatMap(([severity, label, listReasons]) => {
+    const reasons = [...new Set(listReasons(pair).filter(Boolean))];
+    return reasons.length === 0 ? [] : [{ severity, label, reason: reasons.join("; ") }];
+  });
+}
+
+/** @param {Pair} pair */
+export function getReadiness(pair) {
+  return listProblems(pair)[0] || READY;
+}

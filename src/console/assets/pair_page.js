@@ -1,0 +1,126 @@
+import { renderLoadCharts } from "./charts.js";
+import {
+  renderBadge, renderGauge, renderHeading, renderMutedText, renderNotices, renderState, renderTable,
+} from "./components.js";
+import { createElement } from "./dom.js";
+import { TAKEOVER_TYPES, fetchEvents, renderEventTable, renderTimeline } from "./event_pages.js";
+import { confirmFailover } from "./failover_dialog.js";
+import { formatPercent, formatSize } from "./format.js";
+import { getReadiness, listProblems } from "./health.js";
+
+/**
+ * @param {number} usedBytes
+ * @param {number} totalBytes
+ */
+function renderUsage(usedBytes, totalBytes) {
+  return createElement("span", {}, renderGauge(usedBytes / totalBytes),
+    `${formatPercent(usedBytes / totalBytes)} of ${formatSize(totalBytes)}`);
+}
+
+/** @param {Pool} pool */
+function renderRedundancy(pool) {
+  const progress = pool.rebuild || pool.scrub;
+  if (progress) {
+    const fraction = progress.completed_bytes / Math.max(progress.total_bytes, 1);
+    return createElement("span", {}, renderGauge(fraction, false),
+      `${pool.rebuild ? "rebuilding" : "scrubbing"}, ${formatPercent(fraction)}`);
+  }
+  const isReduced = pool.degraded_bytes > 0 || pool.failed_disk_count > 0;
+  return isReduced ? renderBadge("warning", "reduced") : renderBadge("ok", "full");
+}
+
+/** @param {Pool[]} pools */
+function renderPools(pools) {
+  return renderTable("Pools",
+    ["Pool", "State", "Home owner", "Current owner", "Epoch", "Mirror", "Journal", "Space",
+      "Redundancy"],
+    pools.map((pool) => [
+      createElement("strong", {}, pool.name),
+      renderState(pool.state),
+      pool.home_owner,
+      pool.current_owner === pool.home_owner
+        ? pool.current_owner
+        : renderBadge("warning", pool.current_owner || "unknown"),
+      pool.epoch === 0 ? "–" : String(pool.epoch),
+      renderState(pool.epoch === 0 ? "unknown" : pool.mirror_state),
+      ...pool.state === "offline" ? ["–", "–", "–"] : [
+        renderUsage(pool.journal_used_bytes, pool.journal_size_bytes),
+        renderUsage(pool.used_bytes, pool.capacity_bytes),
+        renderRedundancy(pool),
+      ],
+    ]));
+}
+
+/**
+ * @param {string} controllerName
+ * @param {Pool[]} pools
+ * @param {string} actionObstacle
+ */
+function renderActions(controllerName, pools, actionObstacle) {
+  /** @type {(operation: string, label: string, obstacle: string | false) => Element} */
+  const renderButton = (operation, label, obstacle) => createElement("button", {
+    "data-control": operation,
+    "value": controllerName,
+    "aria-label": `${label}: ${controllerName}`,
+    "disabled": Boolean(actionObstacle || obstacle),
+    "title": actionObstacle || obstacle,
+  }, `${label}…`);
+  const isOwned = (/** @type {Pool} */ pool) => pool.current_owner === controllerName;
+  const homePools = pools.filter((pool) => pool.home_owner === controllerName);
+  return createElement("div", { class: "toolbar" },
+    renderButton("takeover", "Take over", !pools.some(isOwned) && "It owns no pool"),
+    renderButton("giveback", "Give back", homePools.every(isOwned) && "It owns its home pools"));
+}
+
+/**
+ * @param {Pair} pair
+ * @param {string} actionObstacle
+ */
+function renderNodes({ controllers, shelves, pools }, actionObstacle) {
+  return createElement("div", { class: "columns" },
+    renderTable("Controllers", ["Controller", "State", "Link", "Watchdog", "Actions"],
+      controllers.map(({ name, state, link, watchdog }) => [
+        createElement("strong", {}, name),
+        ...[state, link, watchdog].map(renderState),
+        renderActions(name, pools, actionObstacle),
+      ])),
+    renderTable("Shelves", ["Shelf", "State"],
+      shelves.map(({ name, state }) => [createElement("strong", {}, name), renderState(state)])));
+}
+
+/**
+ * @param {string} pairName
+ * @returns {Page}
+ */
+export function createPairPage(pairName) {
+  /** @type {EventReport[]} */
+  let reports = Array(2).fill({ events: [], errors: {} });
+  return {
+    title: pairName,
+    async fetchData(pairs) {
+      if (!pairs.some(({ name }) => name === pairName)) return;
+      reports = await Promise.all([
+        fetchEvents({ pair: pairName, type: TAKEOVER_TYPES, limit: "4" }),
+        fetchEvents({ pair: pairName, limit: "20" }),
+      ]);
+    },
+    handleControl: confirmFailover,
+    renderContent({ pairs, history, actionObstacle }) {
+      const pair = pairs.find(({ name }) => name === pairName);
+      if (!pair) return [renderHeading(pairName), renderMutedText("The cluster has no such pair.")];
+      const { severity, label } = getReadiness(pair);
+      const [takeovers, events] = reports.map((report) => report.events);
+      return [
+        renderHeading(pair.name, renderBadge(severity, label),
+          createElement("span", { class: "muted trailing" },
+            `Load after a takeover: ${formatPercent(pair.survivor_load)} of one controller`)),
+        renderNotices(listProblems(pair)),
+        renderPools(pair.pools),
+        renderNodes(pair, actionObstacle),
+        renderLoadCharts(history.getPoints(pair.name)),
+        ...takeovers.map(renderTimeline),
+        events.length > 0 && renderEventTable(events),
+      ];
+    },
+  };
+}

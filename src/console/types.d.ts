@@ -1,0 +1,143 @@
+// The members of the REST API's documents that the console uses, and the console's own state.
+
+type Operation = "read" | "write";
+type Severity = "ok" | "warning" | "critical";
+type Content = Node | string | false;
+
+interface Controller {
+  name: string;
+  pair: string;
+  partner: string;
+  state: string;
+  reason: string;
+  link: string;
+  watchdog: string;
+}
+
+interface Shelf {
+  name: string;
+  pair: string;
+  state: string;
+}
+
+interface Progress {
+  completed_bytes: number;
+  total_bytes: number;
+}
+
+interface Pool {
+  name: string;
+  pair: string;
+  home_owner: string;
+  current_owner: string;
+  epoch: number;
+  state: string;
+  mirror_state: string;
+  reason: string;
+  takeover_possible: boolean;
+  takeover_obstacle: string;
+  handover_veto: string;
+  journal_used_bytes: number;
+  journal_size_bytes: number;
+  used_bytes: number;
+  capacity_bytes: number;
+  nearly_full: boolean;
+  degraded_bytes: number;
+  failed_disk_count: number;
+  lost_row_count: number;
+  rebuild: Progress | null;
+  scrub: Progress | null;
+}
+
+interface PairLoad {
+  name: string;
+  survivor_load: number;
+  can_carry_takeover: boolean;
+}
+
+interface RequestCounters {
+  bytes: number;
+  latency_bucket_counts: number[];
+}
+
+interface LoadCounters extends Record<Operation, RequestCounters> {
+  pair: string;
+  pool: string;
+  controller: string;
+}
+
+interface ClusterStatus {
+  pairs: PairLoad[];
+  controllers: Controller[];
+  shelves: Shelf[];
+  pools: Pool[];
+  load: LoadCounters[];
+  latency_bounds_seconds: number[];
+}
+
+interface ClusterEvent {
+  time: string;
+  type: string;
+  level: string;
+  pair: string;
+  controller: string;
+  pool: string;
+  message: string;
+  phases: { name: string; duration_ms: number }[];
+}
+
+interface EventReport {
+  events: ClusterEvent[];
+  errors: Record<string, string>;
+}
+
+interface Volume {
+  name: string;
+  size_bytes: number;
+  used_bytes: number;
+  pool: string;
+}
+
+interface Session {
+  name: string;
+  role: string;
+}
+
+interface Pair extends PairLoad {
+  controllers: Controller[];
+  shelves: Shelf[];
+  pools: Pool[];
+}
+
+interface Problem {
+  severity: Severity;
+  label: string;
+  reason: string;
+}
+
+interface LoadPoint extends Record<Operation, RequestRates> {
+  timeMs: number;
+}
+
+interface RequestRates {
+  requestsPerSecond: number;
+  bytesPerSecond: number;
+  /** NaN if there was no request. */
+  p99Ms: number;
+}
+
+interface ClusterState {
+  pairs: Pair[];
+  history: import("./assets/load_history.js").LoadHistory;
+  /** Why takeover and giveback are disabled. Empty if they are enabled. */
+  actionObstacle: string;
+}
+
+interface Page {
+  title: string;
+  /** Fetches what the page needs in addition to the cluster's status. */
+  fetchData?: (pairs: Pair[]) => Promise<void>;
+  renderContent: (cluster: ClusterState) => Content[];
+  /** Handles a click on a button, or a change of an input, that has a data-control attribute. */
+  handleControl?: (name: string, value: string) => void;
+}

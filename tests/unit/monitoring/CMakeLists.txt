@@ -1,0 +1,1 @@
+pairstore_add_test(monitoring pairstore_controller pairstore_metrics)
