@@ -438,6 +438,59 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/session:
+    get:
+      summary: Describe the request's token
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Token'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/status:
+    get:
+      summary: Report ownership, takeover readiness and load
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/ClusterStatus'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/events:
+    parameters:
+      - {name: pair, in: query, schema: {type: string}}
+      - {name: type, in: query, explode: false, schema: {type: array, items: {type: string}}}
+      - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000, default: 200}}
+    get:
+      summary: List the newest events, in chronological order
+      x-role: read-only
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/EventList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/controllers/{name}/takeover:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+    post:
+      summary: Move a controller's pools to its partner
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/FailoverResults'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/controllers/{name}/giveback:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+    post:
+      summary: Return a controller's home pools to it
+      x-role: administrator
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/FailoverResults'}}}
+        default: {$ref: '#/components/responses/Error'}
 components:
   securitySchemes:
     bearerToken: {type: http, scheme: bearer}
@@ -473,6 +526,38 @@ components:
           enum: [invalid_argument, permission_denied, not_found, already_exists, failed_precondition,
                  read_only, limit_exceeded, no_space, unavailable, timeout, internal]
         message: {type: string}
+    ClusterStatus:
+      description: The document of `pairstore status --json` (cli.md), with cumulative counters.
+      type: object
+      required: [controllers, shelves, pairs, pools, load, latency_bounds_seconds]
+      properties:
+        load:
+          description: The members read and write each have bytes and latency_bucket_counts.
+          type: array
+          items: {type: object, required: [pair, pool, controller, read, write]}
+        latency_bounds_seconds:
+          description: The upper bound of each latency bucket but the last.
+          type: array
+          items: {type: number}
+    EventList:
+      type: object
+      required: [events, errors]
+      properties:
+        events:
+          description: See monitoring.md.
+          type: array
+          items:
+            type: object
+            required: [time, type, level, pair, controller, pool, message, phases]
+        errors:
+          description: The reason for each controller that did not answer, by name.
+          type: object
+          additionalProperties: {type: string}
+    FailoverResults:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {type: string}, description: One line for each pool.}
     Route:
       type: object
       additionalProperties: false
