@@ -16,11 +16,11 @@ constexpr Duration kHedgeDuration = std::chrono::milliseconds(500);
 }  // namespace
 
 DiskLogWriter::DiskLogWriter(Clock& clock, JournalRing& ring, ShelfReservation& reservation,
-                             const Logger& logger, Callback<> on_progress)
+                             Logger logger, Callback<> on_progress)
     : clock_(clock),
       ring_(ring),
       reservation_(reservation),
-      logger_(logger),
+      logger_(std::move(logger)),
       on_progress_(std::move(on_progress)),
       spare_shelf_index_(reservation.get_epoch() % kShelfCount),
       lag_timer_(clock.create_timer([this] { check_for_lagging_shelf(); })) {}

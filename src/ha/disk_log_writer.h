@@ -13,8 +13,8 @@ namespace pairstore {
 class DiskLogWriter {
  public:
   // on_progress is called when get_durable_offset() has advanced.
-  DiskLogWriter(Clock& clock, JournalRing& ring, ShelfReservation& reservation,
-                const Logger& logger, Callback<> on_progress);
+  DiskLogWriter(Clock& clock, JournalRing& ring, ShelfReservation& reservation, Logger logger,
+                Callback<> on_progress);
 
   void start(uint64_t start_offset);
   void stop() { is_running_ = false; }
@@ -53,7 +53,7 @@ class DiskLogWriter {
   Clock& clock_;
   JournalRing& ring_;
   ShelfReservation& reservation_;
-  const Logger& logger_;
+  Logger logger_;
   Callback<> on_progress_;
   bool is_running_ = false;
   uint64_t start_offset_ = 0;
