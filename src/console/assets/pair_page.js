@@ -52,37 +52,43 @@ function renderPools(pools) {
 }
 
 /**
- * @param {string} controllerName
- * @param {Pool[]} pools
+ * @param {Controller} controller
+ * @param {Pair} pair
  * @param {string} actionObstacle
  */
-function renderActions(controllerName, pools, actionObstacle) {
+function renderActions({ name, partner }, { controllers, pools }, actionObstacle) {
   /** @type {(operation: string, label: string, obstacle: string | false) => Element} */
   const renderButton = (operation, label, obstacle) => createElement("button", {
     "data-control": operation,
-    "value": controllerName,
-    "aria-label": `${label}: ${controllerName}`,
+    "value": name,
+    "aria-label": `${label}: ${name}`,
     "disabled": Boolean(actionObstacle || obstacle),
     "title": actionObstacle || obstacle,
   }, `${label}…`);
-  const isOwned = (/** @type {Pool} */ pool) => pool.current_owner === controllerName;
-  const homePools = pools.filter((pool) => pool.home_owner === controllerName);
+  const isOwned = (/** @type {Pool} */ pool) => pool.current_owner === name;
+  const homePools = pools.filter((pool) => pool.home_owner === name);
+  const findOutage = (/** @type {string} */ destination) =>
+    controllers.some((node) => node.name === destination && node.state === "down") &&
+    `${destination} is down`;
   return createElement("div", { class: "toolbar" },
-    renderButton("takeover", "Take over", !pools.some(isOwned) && "It owns no pool"),
-    renderButton("giveback", "Give back", homePools.every(isOwned) && "It owns its home pools"));
+    renderButton("takeover", "Take over",
+      pools.some(isOwned) ? findOutage(partner) : "It owns no pool"),
+    renderButton("giveback", "Give back",
+      homePools.every(isOwned) ? "It owns its home pools" : findOutage(name)));
 }
 
 /**
  * @param {Pair} pair
  * @param {string} actionObstacle
  */
-function renderNodes({ controllers, shelves, pools }, actionObstacle) {
+function renderNodes(pair, actionObstacle) {
+  const { controllers, shelves } = pair;
   return createElement("div", { class: "columns" },
     renderTable("Controllers", ["Controller", "State", "Link", "Watchdog", "Actions"],
-      controllers.map(({ name, state, link, watchdog }) => [
-        createElement("strong", {}, name),
-        ...[state, link, watchdog].map(renderState),
-        renderActions(name, pools, actionObstacle),
+      controllers.map((controller) => [
+        createElement("strong", {}, controller.name),
+        ...[controller.state, controller.link, controller.watchdog].map(renderState),
+        renderActions(controller, pair, actionObstacle),
       ])),
     renderTable("Shelves", ["Shelf", "State"],
       shelves.map(({ name, state }) => [createElement("strong", {}, name), renderState(state)])));
