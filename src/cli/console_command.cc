@@ -1,6 +1,6 @@
-#include "api/credentials.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "config/tls_config.h"
 
 namespace pairstore {
 namespace {
@@ -12,7 +12,8 @@ Status print_console_urls(const ClusterConfig& config) {
                       config.path);
   }
   for (const ManagerConfig& manager : config.managers) {
-    fmt::print("http://{}/\n", manager.address.to_string());
+    fmt::print("{}://{}/\n", is_tls_required(config, manager.address) ? "https" : "http",
+               manager.address.to_string());
   }
   print_notice(
       "Open the URL in a browser, and sign in with a token from one of:\n"
