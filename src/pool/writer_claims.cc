@@ -112,9 +112,9 @@ Status WriterClaims::check_exclusive(const Volume& volume) const {
 }
 
 const WriterClaims::Claim& WriterClaims::get_claim(VolumeId volume_id) const {
-  static const Claim kFreeClaim;
+  static const Claim free_claim;
   const auto entry = claims_.find(volume_id);
-  return entry == claims_.end() ? kFreeClaim : entry->second;
+  return entry == claims_.end() ? free_claim : entry->second;
 }
 
 void WriterClaims::fence_holder(VolumeId volume_id, ClientId last_client_id,

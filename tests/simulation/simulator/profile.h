@@ -25,6 +25,7 @@ struct Profile {
   double large_request_probability = 0;
   // A host without writes keeps reading from an owner that can no longer commit.
   bool has_read_only_host = false;
+  bool has_access_host = true;
   bool may_fill_pool = false;
   bool may_expire_sessions = false;
 

@@ -15,7 +15,7 @@ Workload::Workload(RunContext& context)
     hosts_.push_back(&shared_volume_hosts_.emplace_back(context, shared_volumes_, index));
   }
   hosts_.push_back(&catalog_host_);
-  hosts_.push_back(&access_host_);
+  if (context.profile.has_access_host) hosts_.push_back(&access_host_.emplace(context));
 }
 
 uint64_t Workload::get_request_count() const {

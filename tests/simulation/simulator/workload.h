@@ -35,7 +35,7 @@ class Workload {
   SharedVolumes shared_volumes_;
   std::deque<SharedVolumeHost> shared_volume_hosts_;
   CatalogHost catalog_host_;
-  AccessHost access_host_{context_};
+  std::optional<AccessHost> access_host_;
   std::vector<Host*> hosts_;
 };
 

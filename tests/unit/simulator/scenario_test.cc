@@ -16,7 +16,7 @@ using testing::ContainsRegex;
 constexpr uint64_t kVariantCount = 4;
 
 Profile make_profile(uint64_t seed) {
-  Profile profile{.cluster = {.seed = seed}, .has_read_only_host = true};
+  Profile profile{.cluster = {.seed = seed}, .has_read_only_host = true, .has_access_host = false};
   profile.cluster.config.settings.giveback.automatic = false;
   return profile;
 }
