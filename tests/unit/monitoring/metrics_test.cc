@@ -36,7 +36,7 @@ class MetricsServerTest : public testing::Test {
   }
 
   httplib::Response fetch_path(const std::string& path) const {
-    httplib::Result result = create_http_client(address_, {}, 60s)->Get(path);
+    httplib::Result result = create_http_client(address_, 60s)->Get(path);
     return result ? *result : httplib::Response();
   }
 
