@@ -1,7 +1,9 @@
 #include "uring/socket_listener.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <variant>
 
 #include "base/logger.h"
@@ -48,10 +50,9 @@ std::unexpected<Error> make_bind_error(const Address& address, int error_number)
 Result<FileDescriptor> bind_socket(const Address& address, const SocketAddress& socket_address) {
   auto socket = create_socket(socket_address);
   if (!socket) return socket;
-  if (address.port == 0) {
-    remove_stale_socket_file(address.host, socket_address);
-    // Linux creates the file with the socket's mode, so it is never accessible to other users.
-    if (fchmod(socket->get(), S_IRUSR | S_IWUSR) != 0) return make_bind_error(address, errno);
+  // Linux creates the file with the socket's mode, so it is never accessible to other users.
+  if (address.port == 0 && fchmod(socket->get(), S_IRUSR | S_IWUSR) != 0) {
+    return make_bind_error(address, errno);
   }
   if (bind(socket->get(), socket_address.get(), socket_address.size) != 0 ||
       listen(socket->get(), SOMAXCONN) != 0) {
@@ -60,9 +61,29 @@ Result<FileDescriptor> bind_socket(const Address& address, const SocketAddress& 
   return socket;
 }
 
+// bind() creates a file that refuses connections until listen(). Scripts wait for the path, so it
+// is linked only afterwards.
+Result<FileDescriptor> publish_unix_socket(const Address& address,
+                                           const SocketAddress& socket_address) {
+  const auto directory_path = std::filesystem::path(address.host).replace_filename(".");
+  const FileDescriptor directory(open(directory_path.c_str(), O_PATH | O_CLOEXEC));
+  if (!directory.is_open()) return make_bind_error(address, errno);
+  // This path fits in sun_path, however long directory_path is.
+  const Address temporary{fmt::format("/proc/self/fd/{}/.pairstore-{}", directory.get(), gettid())};
+  unlink(temporary.host.c_str());
+  auto socket = bind_socket(temporary, resolve_address(temporary, NameLookup::kDisabled)->front());
+  remove_stale_socket_file(address.host, socket_address);
+  if (socket && link(temporary.host.c_str(), address.host.c_str()) != 0) {
+    socket = make_bind_error(address, errno == EEXIST ? EADDRINUSE : errno);
+  }
+  unlink(temporary.host.c_str());
+  return socket;
+}
+
 Result<FileDescriptor> open_listening_socket(const Address& address) {
   const auto candidates = resolve_address(address, NameLookup::kBlocking);
   if (!candidates) return forward_error(candidates);
+  if (address.port == 0) return publish_unix_socket(address, candidates->front());
   for (const SocketAddress& candidate : std::span(*candidates).first(candidates->size() - 1)) {
     auto socket = bind_socket(address, candidate);
     if (socket || socket.error().code != ErrorCode::kInvalidArgument) return socket;

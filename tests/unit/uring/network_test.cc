@@ -2,6 +2,7 @@
 #include <sys/syscall.h>
 
 #include <fstream>
+#include <functional>
 
 #include "unit/uring/peer.h"
 #include "unit/uring/runtime_fixture.h"
@@ -9,7 +10,13 @@
 
 namespace {
 bool is_accept_failing = false;
+std::function<void()> before_listen;
 }  // namespace
+
+extern "C" int listen(int fd, int n) noexcept {
+  if (before_listen) std::exchange(before_listen, nullptr)();
+  return static_cast<int>(syscall(SYS_listen, fd, n));
+}
 
 // Replaces the C library's function. Real descriptor exhaustion would also break UBSan, whose type
 // checks open a pipe.
@@ -177,6 +184,14 @@ TEST_F(NetworkTest, UnixSocketReplacesAStaleFileAndIsPrivate) {
   EXPECT_EQ(std::filesystem::status(address.host).permissions(), std::filesystem::perms{0600});
   listener_.reset();
   EXPECT_FALSE(std::filesystem::exists(address.host));
+}
+
+TEST_F(NetworkTest, UnixSocketAppearsOnlyOnceItListens) {
+  const std::string path = get_path("socket");
+  std::optional<bool> existed_before_listen;
+  before_listen = [&] { existed_before_listen = std::filesystem::exists(path); };
+  connect_peers({path});
+  EXPECT_EQ(existed_before_listen, false);
 }
 
 TEST_F(NetworkTest, UnixSocketNeverReplacesARegularFile) {
