@@ -66,6 +66,17 @@ std::string explain_missing_shelf_majority(const PoolView& view) {
                      fmt::join(causes, " and "));
 }
 
+// Returns an empty string if every data disk is online and all data has its full redundancy.
+std::string explain_disk_problem(const PoolView& view) {
+  const proto::PoolStatus& reply = view.get_best_reply();
+  for (const proto::DataDiskStatus& disk : reply.redundancy().disks()) {
+    if (disk.health() != proto::DISK_HEALTH_ONLINE) {
+      return "has a data disk that is not online (see `pairstore disk list`)";
+    }
+  }
+  return reply.degraded_bytes() != 0 ? "has data that is not rebuilt yet" : "";
+}
+
 }  // namespace
 
 std::optional<size_t> PoolView::get_server_index() const {
@@ -117,7 +128,7 @@ std::string PoolView::get_redundancy_problem() const {
       return "is not connected to all shelves";
     }
   }
-  return "";
+  return explain_disk_problem(*this);
 }
 
 const std::string& PoolView::get_controller_name(size_t controller_index) const {

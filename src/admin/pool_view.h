@@ -30,7 +30,8 @@ struct PoolView {
   [[nodiscard]] std::string get_offline_reason() const;
   // Why the owner's partner could not take the pool now. Empty if it could.
   [[nodiscard]] std::string get_takeover_obstacle() const;
-  // Completes a sentence that starts with the pool's name. Empty if no node is missing or behind.
+  // Completes a sentence that starts with the pool's name. Empty if no node or data disk is missing
+  // or behind.
   [[nodiscard]] std::string get_redundancy_problem() const;
   [[nodiscard]] const std::string& get_controller_name(size_t controller_index) const;
 };

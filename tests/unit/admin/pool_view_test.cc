@@ -47,5 +47,23 @@ TEST_F(PoolViewTest, StaleRecordIsAnObstacleBeforeThePartnerHasReadIt) {
   EXPECT_EQ(view_.get_takeover_obstacle(), "");
 }
 
+TEST_F(PoolViewTest, UnhealthyDiskOrDegradedDataIsARedundancyProblem) {
+  for (Result<proto::PoolStatus>& reply : view_.replies) {
+    reply->set_is_partner_watchdog_up(true);
+    reply->mutable_shelves()->Resize(kShelfCount, proto::PoolStatus::SHELF_STATE_UP);
+  }
+  proto::DataDiskStatus& disk = *view_.replies[0]->mutable_redundancy()->add_disks();
+  EXPECT_EQ(view_.get_redundancy_problem(), "");
+  for (const proto::DiskHealth health :
+       {proto::DISK_HEALTH_REBUILDING, proto::DISK_HEALTH_STALLED, proto::DISK_HEALTH_UNAVAILABLE,
+        proto::DISK_HEALTH_FAILED, proto::DISK_HEALTH_SUSPENDED}) {
+    disk.set_health(health);
+    EXPECT_TRUE(view_.get_redundancy_problem().contains("not online")) << health;
+  }
+  disk.set_health(proto::DISK_HEALTH_ONLINE);
+  view_.replies[0]->set_degraded_bytes(1);
+  EXPECT_EQ(view_.get_redundancy_problem(), "has data that is not rebuilt yet");
+}
+
 }  // namespace
 }  // namespace pairstore
