@@ -68,4 +68,8 @@ uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_p
   return std::max(align_up(data_bytes / (kShelfMajority * data_disks_per_shelf), kMiB), 4 * kMiB);
 }
 
+const std::string& get_home_owner(const PoolLocator& pool) {
+  return pool.get_pair().controllers[pool.get_pool().home_owner_index].name;
+}
+
 }  // namespace pairstore

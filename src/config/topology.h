@@ -35,4 +35,7 @@ Address get_watchdog_metrics_address(const ControllerConfig& controller);
 // Returns the size of each data disk for a pool whose configuration does not give one.
 uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_per_shelf);
 
+// Returns the name of the controller that serves pool while both controllers are up.
+const std::string& get_home_owner(const PoolLocator& pool);
+
 }  // namespace pairstore

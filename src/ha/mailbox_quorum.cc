@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "config/topology.h"
 #include "protocol/frame.h"
 
 namespace pairstore {
@@ -10,10 +11,6 @@ namespace {
 
 uint64_t get_journal_capacity(const PoolLocator& pool) {
   return pool.get_pair().get_journal_region_size() - kBlockSize;
-}
-
-const std::string& get_home_owner(const PoolLocator& pool) {
-  return pool.get_pair().controllers[pool.get_pool().home_owner_index].name;
 }
 
 proto::MailboxRecord make_initial_record(const PoolLocator& pool) {

@@ -1,5 +1,6 @@
 #include "manager/volume_queries.h"
 
+#include "config/topology.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -76,10 +77,6 @@ Result<std::vector<PoolLocator>> list_candidate_pools(const Membership& membersh
                     "'{}' is not an active pair, nor a controller or pool of one; see `pairstore "
                     "pair list` and `pairstore status`",
                     name);
-}
-
-const std::string& get_home_owner(const PoolLocator& pool) {
-  return pool.get_pair().controllers[pool.get_pool().home_owner_index].name;
 }
 
 }  // namespace pairstore

@@ -26,6 +26,4 @@ Result<ApiResponse> list_pool_contents(Manager& manager, Duration timeout, bool 
 Result<std::vector<PoolLocator>> list_candidate_pools(const Membership& membership,
                                                       const std::string& name);
 
-const std::string& get_home_owner(const PoolLocator& pool);
-
 }  // namespace pairstore

@@ -1,4 +1,5 @@
 #include "api/volume_locator.h"
+#include "config/topology.h"
 #include "manager/volume_queries.h"
 #include "protocol/volume_rules.h"
 
