@@ -12,7 +12,6 @@ Status AccessControl::load(const proto::AccessState& state) {
   claims_ = {};
   mappings_by_credential_.clear();
   mappings_by_volume_.clear();
-  ++change_count_;
   for (const proto::HostRecord& host : state.hosts()) {
     if (Status status = hosts_.put_host(host); !status) return status;
   }
@@ -235,7 +234,6 @@ Status AccessControl::put_host(const proto::HostRecord& host) {
   const proto::HostRecord* stored = hosts_.find_by_name(host.name());
   const proto::HostRecord previous = stored == nullptr ? proto::HostRecord() : *stored;
   if (Status status = hosts_.put_host(host); !status) return status;
-  ++change_count_;
   if (stored == nullptr || stored->credential_id() == previous.credential_id()) return {};
 
   for (const ClientId client_id : sessions_.list_sessions(previous.credential_id())) {
@@ -288,14 +286,12 @@ void AccessControl::add_mapping(VolumeId volume_id, const std::string& host_name
                                 bool is_read_only) {
   const proto::HostRecord* host = hosts_.find_by_name(host_name);
   if (host == nullptr) return;
-  ++change_count_;
   mappings_by_credential_[host->credential_id()][volume_id] = is_read_only;
   mappings_by_volume_[volume_id][host_name] = is_read_only;
 }
 
 void AccessControl::remove_mapping(VolumeId volume_id, const std::string& host_name) {
   if (mappings_by_volume_[volume_id].erase(host_name) == 0) return;
-  ++change_count_;
   if (const proto::HostRecord* host = hosts_.find_by_name(host_name)) {
     mappings_by_credential_[host->credential_id()].erase(volume_id);
   }

@@ -19,8 +19,6 @@ class AccessControl {
 
   [[nodiscard]] const HostTable& get_hosts() const { return hosts_; }
   [[nodiscard]] const WriterClaims& get_claims() const { return claims_; }
-  // Increases whenever a host or a mapping may have changed. Local to this process.
-  [[nodiscard]] uint64_t get_change_count() const { return change_count_; }
   // Returns an empty name for an unknown or revoked credential.
   [[nodiscard]] std::string_view get_host_name(CredentialId credential_id) const;
   [[nodiscard]] proto::VolumeAccess describe_volume(VolumeId volume_id) const;
@@ -72,7 +70,6 @@ class AccessControl {
   // Two indexes of the mappings. The values tell whether a mapping is read-only.
   absl::flat_hash_map<CredentialId, absl::btree_map<VolumeId, bool>> mappings_by_credential_;
   absl::flat_hash_map<VolumeId, std::map<std::string, bool>> mappings_by_volume_;
-  uint64_t change_count_ = 0;
 };
 
 }  // namespace pairstore
