@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "base/types.h"
-#include "daemon/errno_error.h"
+#include "uring/errno_error.h"
 
 namespace pairstore {
 

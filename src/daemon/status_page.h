@@ -9,7 +9,7 @@
 
 #include "base/error.h"
 #include "base/types.h"
-#include "daemon/errno_error.h"
+#include "uring/errno_error.h"
 
 namespace pairstore {
 

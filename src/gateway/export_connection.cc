@@ -1,7 +1,7 @@
 #include "gateway/export_connection.h"
 
-#include "daemon/errno_error.h"
 #include "nbd/nbd_protocol.h"
+#include "uring/errno_error.h"
 #include "uring/socket.h"
 
 namespace pairstore {

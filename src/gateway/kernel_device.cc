@@ -11,7 +11,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "daemon/errno_error.h"
+#include "uring/errno_error.h"
 
 namespace pairstore {
 namespace {

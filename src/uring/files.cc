@@ -9,17 +9,13 @@
 #include <filesystem>
 #include <thread>
 
+#include "uring/errno_error.h"
+
 namespace pairstore {
 namespace {
 
 constexpr Duration kLockTimeout = std::chrono::seconds(2);
 constexpr Duration kLockRetryDelay = std::chrono::milliseconds(5);
-
-std::unexpected<Error> make_file_error(std::string_view operation, const std::string& path,
-                                       int error_number = errno) {
-  return make_error(error_number == ENOSPC ? ErrorCode::kNoSpace : ErrorCode::kIoError,
-                    "cannot {} {}: {}", operation, path, describe_errno(error_number));
-}
 
 FileDescriptor open_or_create(const std::string& path) {
   return FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -29,10 +25,10 @@ FileDescriptor open_or_create(const std::string& path) {
 Status sync_metadata(const FileDescriptor& file, const std::string& path) {
   std::error_code error;
   const auto directory_path = std::filesystem::canonical(path, error).parent_path();
-  if (error) return make_file_error("resolve", path, error.value());
+  if (error) return make_errno_error("resolve", path, error.value());
   const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!directory.is_open() || fsync(file.get()) != 0 || fsync(directory.get()) != 0) {
-    return make_file_error("sync", path);
+    return make_errno_error("sync", path);
   }
   return {};
 }
@@ -42,7 +38,7 @@ Status sync_metadata(const FileDescriptor& file, const std::string& path) {
 Status lock_file(const FileDescriptor& file, const std::string& path) {
   const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
   while (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return make_file_error("lock", path);
+    if (errno != EWOULDBLOCK) return make_errno_error("lock", path);
     if (std::chrono::steady_clock::now() >= deadline) {
       return make_error(ErrorCode::kUnavailable,
                         "{} is locked by another process; stop that process first", path);
@@ -64,7 +60,7 @@ class FileMapping final : public MappedRegion {
 
   Status sync(size_t length) override {
     PAIRSTORE_CHECK(length <= bytes_.size());
-    if (msync(bytes_.data(), length, MS_SYNC) != 0) return make_file_error("sync", path_);
+    if (msync(bytes_.data(), length, MS_SYNC) != 0) return make_errno_error("sync", path_);
     return {};
   }
 
@@ -102,14 +98,15 @@ class FileMapping final : public MappedRegion {
 
 Result<LockedFile> open_locked_file(const std::string& path, uint64_t size_if_created) {
   FileDescriptor file = open_or_create(path);
-  if (!file.is_open()) return make_file_error("open", path);
-  if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0) return make_file_error("enable O_DIRECT on", path);
+  if (!file.is_open()) return make_errno_error("open", path);
+  if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0)
+    return make_errno_error("enable O_DIRECT on", path);
   if (auto status = lock_file(file, path); !status) return forward_error(status);
   const off_t size = lseek(file.get(), 0, SEEK_END);
-  if (size < 0) return make_file_error("get the size of", path);
+  if (size < 0) return make_errno_error("get the size of", path);
   if (size > 0) return LockedFile{path, std::move(file), static_cast<uint64_t>(size)};
   if (ftruncate(file.get(), static_cast<off_t>(size_if_created)) != 0) {
-    return make_file_error("set the size of", path);
+    return make_errno_error("set the size of", path);
   }
   if (auto status = sync_metadata(file, path); !status) return forward_error(status);
   return LockedFile{path, std::move(file), size_if_created};
@@ -120,7 +117,7 @@ Status check_file_intact(const LockedFile& file) {
   struct statx attributes{};
   if (statx(file.descriptor.get(), "", AT_EMPTY_PATH, STATX_TYPE | STATX_NLINK | STATX_SIZE,
             &attributes) != 0) {
-    return make_file_error("get the attributes of", file.path);
+    return make_errno_error("get the attributes of", file.path);
   }
   if (attributes.stx_nlink == 0)
     return make_error(ErrorCode::kIoError, "{} was removed", file.path);
@@ -134,19 +131,19 @@ Status check_file_intact(const LockedFile& file) {
 Result<std::unique_ptr<MappedRegion>> map_file_range(const std::string& path, uint64_t offset,
                                                      size_t length) {
   const FileDescriptor file = open_or_create(path);
-  if (!file.is_open()) return make_file_error("open", path);
+  if (!file.is_open()) return make_errno_error("open", path);
   const bool is_extended = std::cmp_less(lseek(file.get(), 0, SEEK_END), offset + length);
   // A store into a hole raises SIGBUS if the file system is full.
   if (fallocate(file.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(length)) != 0) {
     const int error_number = errno;
-    return make_file_error(fmt::format("allocate {} bytes in", length), path, error_number);
+    return make_errno_error(fmt::format("allocate {} bytes in", length), path, error_number);
   }
   if (is_extended) {
     if (auto status = sync_metadata(file, path); !status) return forward_error(status);
   }
   void* address = mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE,
                        file.get(), static_cast<off_t>(offset));
-  if (address == MAP_FAILED) return make_file_error("map", path);
+  if (address == MAP_FAILED) return make_errno_error("map", path);
   return std::make_unique<FileMapping>(path,
                                        MutableByteSpan(static_cast<std::byte*>(address), length));
 }
