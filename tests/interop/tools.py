@@ -1,4 +1,4 @@
-"""Constants and helpers that the interoperability tests share."""
+"""Constants and functions that the interoperability tests share."""
 
 import subprocess
 
