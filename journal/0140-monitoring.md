@@ -1,6 +1,6 @@
 # Metrics, events and the console
 
-All figures come from a 32-core machine that was shared, with a load average of 50 to 150.
+All figures come from a 32-core machine that was shared, with a load average of 20 to 150.
 
 **Counters.** prometheus-cpp only formats the text. Each event loop keeps plain counters, and a scrape
 posts one request for a copy of them, which is also the health check. A request's arrival time is the
@@ -17,6 +17,12 @@ in 12 of 24 runs, and in 0 of 8 once the writer owned its logger.
 
 **The console keeps no state in the manager.** The browser computes rates from cumulative counters.
 With 40 pairs, one `GET /v1/status` returned 109 KB in 71 ms; the median seen by the browser under
-load was 345 ms. With 9,000 volumes, the volume page took 5.8 s to load, and a search keystroke took 42
-to 432 ms. One later `GET /v1/volumes` did not finish within 10 s. The cause was not determined; that
-cluster ran the version with the dangling logger, and a listing waits 15 s for an offline pool.
+load was 345 ms, with compression.
+
+**Responses are not compressed.** With 9,000 volumes the volume page took over 5 s to load, although a
+script fetched the same 1.8 MB in 0.1 s: cpp-httplib answers a browser with Brotli. Without compression
+the page loads in 0.18 s on 8 pairs, and a search keystroke takes 10 to 19 ms.
+
+One uncompressed `GET /v1/volumes` on the 40 pairs did not finish within 10 s. The cause was not
+determined. That cluster ran the version with the dangling logger, and a listing waits 15 s for an
+offline pool unless the client asks for less, as the console does.

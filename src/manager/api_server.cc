@@ -38,6 +38,13 @@ void write_response(const ApiResponse& response, httplib::Response& message) {
   if (response.status == kUnauthorizedStatus) message.set_header("WWW-Authenticate", "Bearer");
 }
 
+// Otherwise the library answers a browser with Brotli at its highest quality, which takes 5 s for a
+// list of 9,000 volumes. It has no option for this, but its own Request object is not const.
+void disable_compression(const httplib::Request& message) {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
+  const_cast<httplib::Request&>(message).headers.erase("Accept-Encoding");
+}
+
 // One request, from its headers to its audit record.
 class Exchange {
  public:
@@ -179,6 +186,7 @@ void ApiServer::install_handlers() {
     ++response_counts_.at(reply.status / 100);
   });
   const auto handle_request = [this](const httplib::Request& message, httplib::Response& reply) {
+    disable_compression(message);
     Exchange exchange(manager_, message);
     exchange.send_response(exchange.compute_response(), audit_log_, reply);
   };

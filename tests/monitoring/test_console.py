@@ -48,10 +48,12 @@ def test_routes_check_the_role_and_the_parameters(cluster, console_url):
         ("POST", "/v1/controllers/other/takeover", administrator, 404),
     ]:
         connection = HTTPConnection(urlsplit(console_url).netloc)
-        connection.request(method, path, headers={"Authorization": f"Bearer {token}"})
+        headers = {"Authorization": f"Bearer {token}", "Accept-Encoding": "gzip, br"}
+        connection.request(method, path, headers=headers)
         with connection.getresponse() as response:
             assert response.status == expected_status, path
             assert "default-src 'none'" in response.headers["Content-Security-Policy"]
+            assert "Content-Encoding" not in response.headers
 
 
 def test_takeover_and_giveback_with_the_keyboard(cluster, browser):
