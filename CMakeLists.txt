@@ -12,7 +12,7 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
-option(PAIRSTORE_BUILD_TESTS "Build the tests" ON)
+option(PAIRSTORE_BUILD_TESTS "Build the tests" OFF)
 option(PAIRSTORE_TEST_HOOKS "Compile probes and mutations in; never for a release" OFF)
 set(PAIRSTORE_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
@@ -34,6 +34,7 @@ include(cmake/targets.cmake)
 
 pairstore_add_subdirectories(src)
 pairstore_add_subdirectories(bench)
+add_subdirectory(packaging)
 if(PAIRSTORE_BUILD_TESTS)
   find_package(GTest REQUIRED)
   include(GoogleTest)

@@ -38,7 +38,7 @@ install_packages() {
 
 # Configures the build directory $1. Further arguments go to CMake.
 configure_tree() {
-  cmake -S . -B "$@" -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
+  cmake -S . -DPAIRSTORE_BUILD_TESTS=ON -B "$@" -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 }
 
 configure_sanitizer_tree() {

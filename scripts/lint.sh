@@ -6,13 +6,13 @@ source "$(dirname "$0")/common.sh"
 
 # Prints the source files whose name matches the regular expression $1.
 list_files() {
-  find .ci bench examples include scripts spec src tests -type f -regextype posix-extended -regex ".*/$1"
+  find .ci bench examples include packaging scripts spec src tests -type f -regextype posix-extended -regex ".*/$1"
 }
 
 install_packages '.*'
 exit_status=0
 list_files '.*\.(cc|h)' | xargs clang-format-19 --dry-run --Werror || exit_status=1
-list_files '(.*\.sh|run)' | xargs shellcheck || exit_status=1
+list_files '(.*\.sh|run|postinst)' | xargs shellcheck || exit_status=1
 /usr/bin/python3 -m flake8 bench tests || exit_status=1
 /usr/bin/python3 -m mypy bench tests/harness || exit_status=1
 NODE_PATH=/usr/share/nodejs /usr/bin/eslint --format unix src/console/assets || exit_status=1

@@ -28,6 +28,7 @@ run_stage() {
       ;;
     system)
       build_release_tree
+      build_tree build package
       run_pytest
       ;;
     simulator)

@@ -61,6 +61,32 @@ int report_usage_error(const CLI::App& root, const CLI::ParseError& error) {
   return kExitUsage;
 }
 
+// Prints the subcommands or options that can follow all but the last of words.
+Status print_completions(const CLI::App& root, const std::vector<std::string>& words) {
+  const CLI::App* command = &root;
+  for (size_t index = 0; index + 1 < words.size(); ++index) {
+    const auto matches = command->get_subcommands(
+        [&](const CLI::App* child) { return child->check_name(words[index]); });
+    if (!matches.empty()) command = matches.front();
+  }
+  if (words.empty() || !words.back().starts_with('-')) {
+    for (const CLI::App* child : command->get_subcommands({})) {
+      if (!child->get_group().empty()) fmt::print("{}\n", child->get_name());
+    }
+    return {};
+  }
+  // An option group is a subcommand without a name.
+  auto groups =
+      command->get_subcommands([](const CLI::App* child) { return child->get_name().empty(); });
+  groups.push_back(command);
+  for (const CLI::App* group : groups) {
+    for (const CLI::Option* option : group->get_options()) {
+      for (const std::string& name : option->get_lnames()) fmt::print("--{}\n", name);
+    }
+  }
+  return {};
+}
+
 Status run_action(const Command::Action& action) {
   try {
     Status status = action();
@@ -203,6 +229,10 @@ int run_command_line(std::span<const AddCommandFunction> commands, int argc,
   add_config_option(app, invocation.config_path);
   Command root(app, invocation);
   for (const AddCommandFunction add_command : commands) add_command(root);
+  std::vector<std::string> words;
+  Command complete(*app.add_subcommand("complete")->group(""), invocation);
+  complete.add_option("WORD", words, "The command line up to the word to complete");
+  complete.set_action([&] { return print_completions(app, words); });
 
   try {
     app.parse(argc, argv);

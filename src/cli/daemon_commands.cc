@@ -11,6 +11,10 @@ void add_daemon_command(Command& root, const std::string& name, const std::strin
   auto options = std::make_shared<DaemonOptions>();
   command.add_option("NODE", options->node_name, "Node name").set_required();
   command.add_option("--pid-file", options->pid_file, "Write the process ID here once listening");
+  if (run_daemon == run_watchdog) {
+    command.add_flag("--no-restart", options->is_controller_supervised,
+                     "Kill a hung controller, but leave its restart to a service manager");
+  }
   command.set_cluster_action([options, run_daemon](const ClusterConfig& config) {
     const Status status = check_administrator(config);
     return status ? run_daemon(config, *options) : status;

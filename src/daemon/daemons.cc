@@ -206,9 +206,9 @@ Status run_watchdog(const ClusterConfig& cluster, const DaemonOptions& options) 
   std::unique_ptr<ProcessMonitor> monitor;
   std::unique_ptr<Watchdog> watchdog;
   Status started = process.start_services(1, [&](UringRuntime& runtime, size_t /*index*/) {
-    monitor = std::make_unique<ProcessMonitor>(node->directory, process.get_logger(), [&] {
-      runtime.post([&watchdog] { watchdog->check_controller(); });
-    });
+    monitor = std::make_unique<ProcessMonitor>(
+        node->directory, options.is_controller_supervised, process.get_logger(),
+        [&] { runtime.post([&watchdog] { watchdog->check_controller(); }); });
     watchdog = start_watchdog(runtime, *monitor, {&cluster, node->pair_index, node->node_index});
     return Status();
   });

@@ -20,6 +20,8 @@ struct DaemonOptions {
   std::string node_name;
   // If not empty, the process ID is written to this path once the node is listening.
   std::string pid_file;
+  // For a watchdog: a service manager restarts the controller whenever it exits.
+  bool is_controller_supervised = false;
 };
 
 Status run_controller(const ClusterConfig& cluster, const DaemonOptions& options);

@@ -14,8 +14,10 @@ constexpr Duration kStartupTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
-ProcessMonitor::ProcessMonitor(std::string node_directory, Logger logger, Callback<> on_change)
+ProcessMonitor::ProcessMonitor(std::string node_directory, bool is_supervised, Logger logger,
+                               Callback<> on_change)
     : node_directory_(std::move(node_directory)),
+      is_supervised_(is_supervised),
       logger_(std::move(logger)),
       on_change_(std::move(on_change)),
       thread_([this](const std::stop_token& stop_token) { monitor_directory(stop_token); }) {}
@@ -70,6 +72,7 @@ Status ProcessMonitor::restart_process(const std::shared_ptr<StatusPage>& page,
     if (stop_token.stop_requested()) return {};
   }
 
+  if (is_supervised_) return {};
   const auto successor = ProcessHandle::spawn_detached(std::move(*command));
   if (!successor) return forward_error(successor);
   // Ignores stop_token, so that the successor's pid file exists by the time the watchdog exits.

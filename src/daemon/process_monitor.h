@@ -16,7 +16,9 @@ namespace pairstore {
 class ProcessMonitor final : public ControllerMonitor {
  public:
   // on_change is called from the monitor's thread when a controller has appeared or exited.
-  ProcessMonitor(std::string node_directory, Logger logger, Callback<> on_change);
+  // If is_supervised, a reset only kills the controller, and its service manager starts it again.
+  ProcessMonitor(std::string node_directory, bool is_supervised, Logger logger,
+                 Callback<> on_change);
 
   ControllerObservation observe_controller() override;
   void reset_controller(uint64_t incarnation) override { incarnation_to_reset_ = incarnation; }
@@ -30,6 +32,7 @@ class ProcessMonitor final : public ControllerMonitor {
   void publish_state(const std::shared_ptr<StatusPage>& page, bool is_alive);
 
   const std::string node_directory_;
+  const bool is_supervised_;
   const Logger logger_;
   Callback<> on_change_;
   std::atomic<uint64_t> incarnation_to_reset_ = 0;

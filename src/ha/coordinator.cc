@@ -104,7 +104,8 @@ Task<> Coordinator::own_pool(const TakeoverRequest& request) {
     logger_.log_warning("could not take the pool: {}", cause.message);
   }
   if (cause.code == ErrorCode::kReservationConflict) record_probe("owner.reservation_conflict");
-  ownership_.reset();
+  cache_release_task_ = ownership_->release_caches();
+ ownership_.reset();
   is_handover_requested_ = false;
   standby_.resume(served_record, cause);
   partner_.publish_status();

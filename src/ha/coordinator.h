@@ -76,7 +76,8 @@ class Coordinator {
   // The last epoch that an operator has ended on the home owner.
   std::optional<Epoch> planned_takeover_epoch_;
   std::unique_ptr<Ownership> ownership_;
-  Task<> task_;
+  Task<> cache_release_task_;
+ Task<> task_;
 };
 
 }  // namespace pairstore

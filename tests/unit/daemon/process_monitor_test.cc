@@ -33,8 +33,8 @@ class ProcessMonitorTest : public DirectoryFixture {
     return ProcessHandle::spawn_detached(std::move(command)).value();
   }
 
-  void start_monitor() {
-    monitor_.emplace(directory_, Logger("test"), [this] { ++change_count_; });
+  void start_monitor(bool is_supervised = false) {
+    monitor_.emplace(directory_, is_supervised, Logger("test"), [this] { ++change_count_; });
   }
 
   [[nodiscard]] std::string get_log_path() const { return directory_ + "/log"; }
