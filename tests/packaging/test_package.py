@@ -26,6 +26,7 @@ def package_root():
     package = max(BUILD_DIRECTORY.glob("pairstore*.deb"), key=os.path.getmtime)
     with tempfile.TemporaryDirectory() as directory:
         run_command("dpkg", "--extract", package, directory)
+        os.chmod(directory, 0o755)
         yield Path(directory)
 
 
