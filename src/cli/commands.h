@@ -23,6 +23,7 @@ void add_failover_commands(Command& root);
 void add_disk_commands(Command& root);
 void add_nvme_commands(Command& root);
 void add_check_command(Command& root);
+void add_config_commands(Command& root);
 void add_dev_commands(Command& root);
 // Adds controller, shelf, watchdog and manager.
 void add_daemon_commands(Command& root);

@@ -1,15 +1,13 @@
 #include <csignal>
 
+#include "cli/cluster_options.h"
 #include "cli/commands.h"
-#include "config/settings_table.h"
-#include "config/validation.h"
 #include "dev/local_cluster.h"
 
 namespace pairstore {
 namespace {
 
 constexpr size_t kMaxLocalPairs = 100;
-constexpr size_t kMaxPoolsPerController = kMaxPoolsPerPair / kControllerCount;
 
 struct DevArguments {
   std::string directory;
@@ -17,11 +15,6 @@ struct DevArguments {
   std::string pair_name;
   uint64_t bytes_per_second = 0;
   uint64_t pair_count = 1;
-  uint64_t pools_per_controller = 1;
-  uint64_t pool_size_bytes = kDefaultPoolSize;
-  uint64_t journal_size_bytes = kDefaultJournalSize;
-  uint64_t base_port = kDefaultBasePort;
-  std::vector<std::string> assignments;
   Duration timeout = std::chrono::seconds(30);
 
   [[nodiscard]] LocalCluster get_cluster() const { return LocalCluster(directory); }
@@ -40,31 +33,11 @@ void add_up_command(Command& dev, const SharedArguments& arguments) {
   Command up = add_dev_command(dev, *arguments, "up", "Create or restart the cluster");
   const Option pairs = up.add_option("--pairs", arguments->pair_count, "Controller pairs")
                            .set_range(1, kMaxLocalPairs);
-  const Option pools = up.add_option("--pools-per-controller", arguments->pools_per_controller,
-                                     "Home pools of each controller")
-                           .set_range(1, kMaxPoolsPerController);
-  const Option pool_size =
-      up.add_size_option("--pool-size", arguments->pool_size_bytes, "Usable capacity of each pool");
-  const Option journal_size =
-      up.add_size_option("--journal-size", arguments->journal_size_bytes,
-                         "Journal file of each controller; less above 8 pairs");
-  const Option base_port =
-      up.add_option("--base-port", arguments->base_port,
-                    "First TCP port; each pool needs 7, and the manager and etcd 3")
-          .set_range(1, UINT16_MAX);
-  const auto add_assignment = [arguments](const std::string& assignment) {
-    Settings unused_settings;
-    return apply_assignment(unused_settings, arguments->assignments.emplace_back(assignment));
-  };
-  up.add_repeated_option("--set", "KEY=VALUE", add_assignment, "Change a setting; repeatable");
+  const auto get_options = add_cluster_options(up);
   up.add_duration_option("--timeout", arguments->timeout, "How long to wait for the pools");
   up.set_action([=] {
-    LocalClusterOptions options{.assignments = arguments->assignments};
+    LocalClusterOptions options = get_options();
     if (pairs.is_given()) options.pair_count = arguments->pair_count;
-    if (pools.is_given()) options.pools_per_controller = arguments->pools_per_controller;
-    if (pool_size.is_given()) options.pool_size_bytes = arguments->pool_size_bytes;
-    if (journal_size.is_given()) options.journal_size_bytes = arguments->journal_size_bytes;
-    if (base_port.is_given()) options.base_port = arguments->base_port;
     Status started = arguments->get_cluster().start_cluster(options, arguments->timeout);
     if (started) {
       fmt::print("The cluster is online. To use it:\n  export PAIRSTORE_CONFIG='{}'\n",

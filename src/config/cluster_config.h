@@ -72,6 +72,7 @@ struct ManagerConfig {
 struct EtcdMemberConfig {
   std::string name;
   Address address;  // For clients.
+  std::string directory;
 };
 
 struct ClusterConfig {

@@ -3,15 +3,12 @@
 #include <algorithm>
 
 namespace pairstore {
-namespace {
 
 // Resolves no name, so that every machine comes to the same result.
 bool is_loopback_host(const std::string& host) {
   return host == "localhost" || host == "::1" ||
          (host.starts_with("127.") && host.find_first_not_of("0123456789.") == std::string::npos);
 }
-
-}  // namespace
 
 std::vector<NodeAddresses> list_node_addresses(const ClusterConfig& config) {
   std::vector<NodeAddresses> nodes;

@@ -21,6 +21,7 @@ struct NodeAddresses {
 // Returns every node that listens.
 std::vector<NodeAddresses> list_node_addresses(const ClusterConfig& config);
 
+bool is_loopback_host(const std::string& host);
 bool is_tls_required(const ClusterConfig& config, const Address& address);
 // True if any address of the cluster requires TLS.
 bool is_tls_required(const ClusterConfig& config);

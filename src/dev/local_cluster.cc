@@ -39,27 +39,6 @@ std::string generate_secret(Runtime& runtime) {
   return secret;
 }
 
-std::vector<LocalNode> list_nodes(const ClusterConfig& config) {
-  std::vector<LocalNode> nodes;
-  for (const PairConfig& pair : config.pairs) {
-    for (const ControllerConfig& controller : pair.controllers) {
-      nodes.push_back({controller.name, kControllerRole, controller.directory});
-      nodes.push_back({get_watchdog_name(controller), kWatchdogRole, controller.directory});
-    }
-    for (const ShelfConfig& shelf : pair.shelves) {
-      nodes.push_back({shelf.name, kShelfRole, shelf.directory});
-    }
-  }
-  for (const ManagerConfig& manager : config.managers) {
-    nodes.push_back({manager.name, kManagerRole, manager.directory});
-  }
-  for (const EtcdMemberConfig& member : config.etcd_members) {
-    nodes.push_back({member.name, kEtcdRole, fs::path(config.path).replace_filename(member.name),
-                     make_etcd_options(config, member)});
-  }
-  return nodes;
-}
-
 Status wait_for_pools(UringRuntime& runtime, const ClusterConfig& config, bool needs_redundancy,
                       Duration timeout) {
   std::string problems;
@@ -80,6 +59,39 @@ Status wait_for_pools(UringRuntime& runtime, const ClusterConfig& config, bool n
 }
 
 }  // namespace
+
+std::vector<LocalNode> list_nodes(const ClusterConfig& config) {
+  std::vector<LocalNode> nodes;
+  for (const PairConfig& pair : config.pairs) {
+    for (const ControllerConfig& controller : pair.controllers) {
+      nodes.push_back(
+          {controller.name, kControllerRole, controller.directory, controller.address.host});
+      nodes.push_back({get_watchdog_name(controller), kWatchdogRole, controller.directory,
+                       controller.address.host});
+    }
+    for (const ShelfConfig& shelf : pair.shelves) {
+      nodes.push_back({shelf.name, kShelfRole, shelf.directory, shelf.address.host});
+    }
+  }
+  for (const ManagerConfig& manager : config.managers) {
+    nodes.push_back({manager.name, kManagerRole, manager.directory, manager.address.host});
+  }
+  for (const EtcdMemberConfig& member : config.etcd_members) {
+    nodes.push_back({member.name, kEtcdRole, member.directory, member.address.host,
+                     make_etcd_options(config, member)});
+  }
+  return nodes;
+}
+
+Status write_new_cluster_files(const ClusterConfig& config, Runtime& runtime) {
+  const fs::path directory = fs::path(config.path).parent_path();
+  fs::create_directories(directory);
+  Status status;
+  for (const fs::path& file : {directory / kDefaultSecretFileName, fs::path(config.key_file)}) {
+    if (status && !fs::exists(file)) status = write_private_file(file, generate_secret(runtime));
+  }
+  return status ? write_cluster_file(config, config.path) : status;
+}
 
 LocalCluster::LocalCluster(const fs::path& directory)
     : directory_((fs::weakly_canonical(fs::absolute(directory)) / "").parent_path()),
@@ -169,11 +181,7 @@ Status LocalCluster::create_cluster(const LocalClusterOptions& options, Runtime&
   for (const LocalNode& node : nodes) {
     if (!fs::exists(fs::symlink_status(node.directory))) new_paths.push_back(node.directory);
   }
-  Status status;
-  for (const fs::path& file : {directory_ / kDefaultSecretFileName, fs::path(config->key_file)}) {
-    if (status && !fs::exists(file)) status = write_private_file(file, generate_secret(runtime));
-  }
-  if (status) status = write_cluster_file(*config, cluster_file_);
+  Status status = write_new_cluster_files(*config, runtime);
   if (status) status = processes_.start_nodes(nodes);
   if (!status) {
     // The next attempt may then use other sizes.

@@ -6,6 +6,11 @@
 
 namespace pairstore {
 
+std::vector<LocalNode> list_nodes(const ClusterConfig& config);
+
+// Writes the cluster file, and the secret, key file and certificates that do not exist yet.
+Status write_new_cluster_files(const ClusterConfig& config, Runtime& runtime);
+
 // The operations of `pairstore dev` on the cluster in one directory. File system errors that have
 // no specific message are thrown as std::filesystem::filesystem_error.
 class LocalCluster {

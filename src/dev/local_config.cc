@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <map>
 
 #include "config/config_file.h"
 #include "config/settings_table.h"
@@ -11,6 +12,7 @@
 #include "config/units.h"
 #include "config/validation.h"
 #include "dev/node_processes.h"
+#include "uring/socket.h"
 
 namespace pairstore {
 namespace {
@@ -18,13 +20,20 @@ namespace {
 // Journals are allocated and mapped in full, so the default size shrinks to keep this total.
 constexpr uint64_t kDefaultJournalBudget = 8 * kGiB;
 
+constexpr const char* kLoopbackHost = "127.0.0.1";
+
 PairConfig create_pair(const std::filesystem::path& directory, size_t pair_index,
                        const LocalClusterOptions& options) {
   PairConfig pair{.name = fmt::format("pair{}", pair_index),
                   .journal_size_bytes = options.journal_size_bytes.value_or(kDefaultJournalSize)};
+  const auto get_address = [&](size_t node_index) {
+    return Address{options.pair_machines.empty() ? kLoopbackHost
+                                                 : options.pair_machines[pair_index][node_index]};
+  };
   for (size_t index = 0; index < kControllerCount; ++index) {
     const std::string name = pair.name + (index == 0 ? "-a" : "-b");
-    pair.controllers[index] = {.name = name, .directory = directory / name};
+    pair.controllers[index] = {
+        .name = name, .address = get_address(index), .directory = directory / name};
     for (size_t number = 0; number < options.pools_per_controller.value_or(1); ++number) {
       PoolConfig pool{.name = fmt::format("{}-pool{}", name, number),
                       .home_owner_index = index,
@@ -36,38 +45,46 @@ PairConfig create_pair(const std::filesystem::path& directory, size_t pair_index
   }
   for (size_t index = 0; index < kShelfCount; ++index) {
     const std::string name = fmt::format("{}-shelf{}", pair.name, index);
-    pair.shelves[index] = {.name = name, .directory = directory / name};
+    pair.shelves[index] = {.name = name,
+                           .address = get_address(kControllerCount + index),
+                           .directory = directory / name};
   }
   return pair;
 }
 
 Status assign_ports(ClusterConfig& config, uint64_t base_port) {
-  uint64_t next_port = base_port;
-  const auto allocate_ports = [&next_port](size_t port_count) {
-    const uint64_t port = std::exchange(next_port, next_port + port_count);
-    return Address{"127.0.0.1", static_cast<uint16_t>(port)};
+  std::map<std::string, uint64_t> port_counts;  // By host.
+  const auto allocate_ports = [&](const auto& node, size_t port_count) {
+    uint64_t& used_count = port_counts[node.address.host];
+    const uint64_t port = base_port + std::exchange(used_count, used_count + port_count);
+    return Address{node.address.host, static_cast<uint16_t>(port)};
   };
   for (PairConfig& pair : config.pairs) {
-    const auto allocate_address = [&] { return allocate_ports(pair.pools.size()); };
+    const size_t pool_count = pair.pools.size();
     for (ControllerConfig& controller : pair.controllers) {
-      controller.address = allocate_address();
-      controller.link_address = allocate_address();
+      controller.address = allocate_ports(controller, pool_count);
+      controller.link_address = allocate_ports(controller, pool_count);
     }
-    for (ShelfConfig& shelf : pair.shelves) shelf.address = allocate_address();
-    for (ControllerConfig& node : pair.controllers) node.nvme_address = allocate_address();
+    for (ShelfConfig& shelf : pair.shelves) shelf.address = allocate_ports(shelf, pool_count);
+    for (auto& node : pair.controllers) node.nvme_address = allocate_ports(node, pool_count);
     for (ControllerConfig& controller : pair.controllers) {
-      controller.metrics_address = allocate_ports(1);
-      controller.watchdog_metrics_address = allocate_ports(1);
+      controller.metrics_address = Address{kLoopbackHost, allocate_ports(controller, 1).port};
+      controller.watchdog_metrics_address =
+          Address{kLoopbackHost, allocate_ports(controller, 1).port};
     }
-    for (ShelfConfig& shelf : pair.shelves) shelf.metrics_address = allocate_ports(1);
+    for (ShelfConfig& shelf : pair.shelves) {
+      shelf.metrics_address = Address{kLoopbackHost, allocate_ports(shelf, 1).port};
+    }
     if (&pair != &config.pairs.front()) continue;
     // These follow the first pair, so that adding a pair changes no other node's port.
     for (ManagerConfig& manager : config.managers) {
-      manager.address = allocate_ports(1);
-      manager.metrics_address = allocate_ports(1);
+      manager.address = allocate_ports(manager, 1);
+      manager.metrics_address = Address{kLoopbackHost, allocate_ports(manager, 1).port};
     }
-    for (EtcdMemberConfig& member : config.etcd_members) member.address = allocate_ports(2);
+    for (EtcdMemberConfig& member : config.etcd_members) member.address = allocate_ports(member, 2);
   }
+  uint64_t next_port = base_port;
+  for (const auto& [host, count] : port_counts) next_port = std::max(next_port, base_port + count);
   if (next_port - 1 <= UINT16_MAX) return {};
   return make_error(
       ErrorCode::kInvalidArgument,
@@ -98,17 +115,27 @@ Status check_geometry(const ClusterConfig& config, const LocalClusterOptions& op
 Result<ClusterConfig> create_local_config(const std::filesystem::path& directory,
                                           LocalClusterOptions options) {
   ClusterConfig config{.key_file = std::filesystem::path(directory) / kDefaultKeyFileName};
-  const uint64_t journal_count = options.pair_count.value_or(1) * kControllerCount;
+  const uint64_t journal_count =
+      options.pair_machines.empty() ? options.pair_count.value_or(1) * kControllerCount : 1;
+  const std::filesystem::path data_directory = directory / options.data_directory;
   options.journal_size_bytes = options.journal_size_bytes.value_or(
       std::min(kDefaultJournalSize, std::bit_floor(kDefaultJournalBudget / journal_count)));
   config.certificate_directory =
       std::filesystem::path(directory) / kDefaultCertificateDirectoryName;
   for (size_t index = 0; index < options.pair_count.value_or(1); ++index) {
-    config.pairs.push_back(create_pair(directory, index, options));
+    config.pairs.push_back(create_pair(data_directory, index, options));
   }
   config.path = directory / kClusterFileName;
-  config.managers = {{.name = "manager", .directory = directory / "manager"}};
-  config.etcd_members = {{.name = "etcd"}};
+  for (const std::string& machine : options.manager_machines) {
+    const std::string suffix =
+        options.manager_machines.size() == 1 ? "" : std::to_string(config.managers.size());
+    config.managers.push_back({.name = "manager" + suffix,
+                               .address = {machine},
+                               .directory = data_directory / ("manager" + suffix)});
+    config.etcd_members.push_back({.name = "etcd" + suffix,
+                                   .address = {machine},
+                                   .directory = data_directory / ("etcd" + suffix)});
+  }
   options.base_port = options.base_port.value_or(kDefaultBasePort);
   return update_local_config(std::move(config), options);
 }
@@ -143,15 +170,22 @@ std::vector<std::string> make_etcd_options(const ClusterConfig& config,
     peers.push_back(peer.name + "=" + make_peer_url(peer.address));
   }
   const std::string client_url = make_url(member.address);
-  // With the default election timeout, a restarted member would wait a second to elect itself.
-  std::vector<std::string> options{"--listen-client-urls=" + client_url,
+  // etcd listens only on numeric addresses.
+  Address listen_address = member.address;
+  if (!is_loopback_host(member.address.host) &&
+      !resolve_address(member.address, NameLookup::kDisabled)) {
+    listen_address.host = "0.0.0.0";
+  }
+  std::vector<std::string> options{"--listen-client-urls=" + make_url(listen_address),
                                    "--advertise-client-urls=" + client_url,
-                                   "--listen-peer-urls=" + make_peer_url(member.address),
+                                   "--listen-peer-urls=" + make_peer_url(listen_address),
                                    "--initial-advertise-peer-urls=" + make_peer_url(member.address),
                                    fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-                                   "--heartbeat-interval=20",
-                                   "--election-timeout=100",
                                    "--auto-compaction-retention=1h"};
+  if (peers.size() == 1) {
+    // With the default election timeout, a restarted member would wait a second to elect itself.
+    options.insert(options.end(), {"--heartbeat-interval=20", "--election-timeout=100"});
+  }
   if (!is_tls_required(config, member.address)) return options;
   for (const std::string prefix : {"--", "--peer-"}) {
     options.push_back(prefix + "client-cert-auth");

@@ -12,6 +12,9 @@ inline constexpr uint64_t kDefaultBasePort = 7600;  // Below the range of epheme
 inline constexpr uint64_t kDefaultPoolSize = 4 * kGiB;
 inline constexpr uint64_t kDefaultJournalSize = 512 * kMiB;
 
+// The host names of a pair's controllers, and then of its shelves.
+using PairMachines = std::array<std::string, kControllerCount + kShelfCount>;
+
 // An absent value means the default for a new cluster, and the current value for an existing one.
 struct LocalClusterOptions {
   std::optional<uint64_t> pair_count;
@@ -20,6 +23,10 @@ struct LocalClusterOptions {
   std::optional<uint64_t> journal_size_bytes;
   std::optional<uint64_t> base_port;
   std::vector<std::string> assignments;  // Each is "KEY=VALUE".
+  // The rest places a new cluster on other machines. By default every node is on loopback.
+  std::vector<PairMachines> pair_machines;
+  std::vector<std::string> manager_machines{"127.0.0.1"};
+  std::filesystem::path data_directory;  // Relative to the cluster's directory.
 };
 
 // Returns a valid configuration without a secret.

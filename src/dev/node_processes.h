@@ -24,6 +24,7 @@ struct LocalNode {
   std::string name;
   std::string_view role;
   std::filesystem::path directory;
+  std::string machine;
   std::vector<std::string> etcd_options;
 };
 

@@ -1,0 +1,55 @@
+"""Generating and validating the cluster file of a deployment."""
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.ports import reserve_ports
+
+# Documentation addresses (RFC 5737). Nothing connects to them.
+PAIR = ",".join(f"192.0.2.{index}" for index in range(1, 6))
+MANAGERS = [f"--manager=192.0.2.{index}" for index in range(6, 9)]
+
+
+@pytest.fixture
+def generated(tmp_path):
+    cluster = Cluster(tmp_path / "etc")
+    cluster.run("config", "generate", cluster.directory, "--pair", PAIR, *MANAGERS)
+    return cluster
+
+
+def test_generated_cluster_is_valid_and_has_private_credentials(generated):
+    generated.run("config", "validate")
+    nodes = generated.run_json("config", "nodes")["nodes"]
+    assert {"machine": "192.0.2.8", "role": "etcd", "name": "etcd2"} in nodes
+    assert len(nodes) == 13
+    for name in ("secret", "encryption-key", "certificates/pair0-shelf2.key"):
+        assert (generated.directory / name).stat().st_mode & 0o777 == 0o600
+
+
+def test_generate_never_replaces_a_cluster_file(generated):
+    result = generated.run("config", "generate", generated.directory, "--pair", PAIR, *MANAGERS,
+                           expected_status=1)
+    assert "exists" in result.stderr
+
+
+@pytest.mark.parametrize("machines, expected_problem", [
+    (PAIR.replace(".2,", ".1,"), "pair0-a and pair0-b share a machine"),
+    (PAIR.replace(".5", ".4"), "pair0-shelf1 and pair0-shelf2 share a machine"),
+])
+def test_shared_machine_is_refused(tmp_path, machines, expected_problem):
+    cluster = Cluster(tmp_path / "etc")
+    command = ["config", "generate", cluster.directory, "--pair", machines, *MANAGERS]
+    assert expected_problem in cluster.run(*command, expected_status=1).stderr
+    assert not cluster.directory.exists()
+    cluster.run(*command, "--allow-shared-machines")
+    assert expected_problem in cluster.run("config", "validate", expected_status=1).stderr
+
+
+def test_generated_cluster_serves_volumes(tmp_path):
+    with reserve_ports() as base_port, Cluster(tmp_path / "etc") as cluster:
+        cluster.run("config", "generate", cluster.directory, "--pair", ",".join(["127.0.0.1"] * 5),
+                    "--manager=127.0.0.1", "--allow-shared-machines", "--data-directory=.",
+                    "--base-port", base_port, "--pool-size=512M", "--journal-size=32M")
+        cluster.run_dev("up")
+        cluster.create_volume("records")
+        assert cluster.run_json("volume", "show", "records")["pool"] == "pair0-a-pool0"
