@@ -6,7 +6,9 @@ groups:
       - alert: PairstorePoolOffline
         expr: |
           group by (job, pair, pool) (pairstore_loop_responsive{pool!=""})
-          unless on (job, pool) pairstore_pool_serving == 1
+          unless on (job, pool) (
+            pairstore_pool_serving == 1
+            unless on (job, node, pool) sum by (job, node, pool) (pairstore_pool_shelf_up) < 2)
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -37,6 +37,28 @@ tests:
             exp_annotations:
               summary: "No controller serves p; `pairstore status` gives the reason."
 
+  - name: the owner loses its second shelf
+    interval: 1m
+    input_series:
+      - series: pairstore_loop_responsive{node="a", pool="p"}
+        values: 1x9
+      - series: pairstore_pool_serving{node="a", pool="p"}
+        values: 1x9
+      - series: pairstore_pool_shelf_up{node="a", pool="p", shelf="shelf0"}
+        values: 0x9
+      - series: pairstore_pool_shelf_up{node="a", pool="p", shelf="shelf1"}
+        values: 1x4 0x4
+      - series: pairstore_pool_shelf_up{node="a", pool="p", shelf="shelf2"}
+        values: 1x9
+    alert_rule_test:
+      - {alertname: PairstorePoolOffline, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstorePoolOffline
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "No controller serves p; `pairstore status` gives the reason."
+
   - name: the partner is not ready
     interval: 1m
     input_series:
