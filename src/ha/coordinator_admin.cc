@@ -65,8 +65,7 @@ Result<DiskManager*> Coordinator::get_disk_manager() const {
   if (!is_serving()) {
     return make_error(ErrorCode::kNotOwner, "{} does not serve the pool", node_.get_name());
   }
-  if (DiskManager* disks = ownership_->get_store().get_disk_manager()) return disks;
-  return make_error(ErrorCode::kFailedPrecondition, "the pool's store has no disk management");
+  return &ownership_->get_store().get_disk_manager();
 }
 
 Task<Status> Coordinator::hand_over() {

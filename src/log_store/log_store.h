@@ -32,7 +32,7 @@ class LogStore final : public Store {
   void handle_disk_state_change() override;
   // See verify_checkpoint().
   Task<std::vector<std::string>> verify_contents();
-  DiskManager* get_disk_manager() override { return array_.get(); }
+  DiskManager& get_disk_manager() override { return *array_; }
 
   [[nodiscard]] uint64_t get_allocation_bound(BlockRange range) const override;
   [[nodiscard]] StoreUsage get_usage() const override;

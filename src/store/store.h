@@ -112,8 +112,7 @@ class Store {
   [[nodiscard]] virtual StoreUsage get_usage() const = 0;
   [[nodiscard]] virtual uint64_t get_volume_used_bytes(VolumeId volume_id) const = 0;
 
-  // Returns null if the store offers no disk management.
-  virtual DiskManager* get_disk_manager() { return nullptr; }
+  virtual DiskManager& get_disk_manager() = 0;
 };
 
 struct StoreEnvironment {
