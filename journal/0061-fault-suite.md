@@ -31,8 +31,8 @@ Removing the mailbox write-back was not tried here.
 | Symptom | Cause | Outcome |
 |---|---|---|
 | 16 tests could not parse `bench --json` | The client's stall warnings went to standard output. | Fixed: they go to standard error. |
-| Read errors after one shelf was down and another came back empty | While a shelf is down, the in-place store updates an extent's one remaining copy and frees the journal. | Open. It takes two shelf faults, so it is a stated limit. The test stays as a strict expected failure; a variant with checkpoints stalled checks the majority rule. |
-| The same when only the second shelf's mailbox disk was removed | A shelf that cannot vote is presumed to have lost writes on its intact data disks too. | Open, part of the same limit. |
+| Read errors after one shelf was down and another came back empty | While a shelf is down, the in-place store updates an extent's one remaining copy and frees the journal. | Not fixed in that store, which the [log-structured store](0081-log-structured-or-in-place.md) has replaced. |
+| The same when only the second shelf's mailbox disk was removed | A shelf that cannot vote is presumed to have lost writes on its intact data disks too. | The same. |
 | A failed sync was not in the shelf's log (3 tests) | For data and mailbox disks the test was wrong: the controller logs it. | The test reads every log, and no longer restarts the shelf to help it recover. |
 | A failed disk log write was in no log | It was written again from the journal, silently. | Fixed. |
 
