@@ -35,6 +35,10 @@ bool has_running_thread(const ProcessHandle& process) {
 
 // A signal to a process that has exited in the meantime is no error.
 Status signal_processes(const std::vector<ProcessHandle>& processes, int signal_number) {
+  if (signal_number == SIGKILL && processes.size() > 1) {
+    // Otherwise one process could react to the death of another.
+    if (Status stopped = signal_processes(processes, SIGSTOP); !stopped) return stopped;
+  }
   for (const ProcessHandle& process : processes) {
     Status sent = process.send_signal(signal_number);
     if (!sent && !process.wait_for_exit(Duration::zero())) return sent;

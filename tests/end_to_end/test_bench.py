@@ -19,11 +19,12 @@ def assert_no_scratch_volumes(cluster: Cluster) -> None:
 
 
 def test_default_run_uses_scratch_volumes_on_every_pool(cluster: Cluster) -> None:
+    cluster.wait_for_pools(session_count=1)  # That of the manager.
     output = cluster.run(*SHORT_RUN).stdout
     assert all(pool["name"] in output for pool in cluster.get_pools())
     assert "0 errors, 0 mismatches" in output
     assert_no_scratch_volumes(cluster)
-    cluster.wait_for_pools(session_count=0)
+    cluster.wait_for_pools(session_count=1)
 
 
 def test_signal_ends_the_load_with_a_report(cluster: Cluster) -> None:
