@@ -26,6 +26,7 @@ def wait_for_start_time(arguments: argparse.Namespace) -> None:
 def generate_files(cluster: Cluster, arguments: argparse.Namespace) -> None:
     """Create DIRECTORY, to be copied to every machine."""
     print("load machines:", *Layout(arguments).write_files()["load_machines"])
+    cluster.run("certificates", "create")
 
 
 def start_nodes(cluster: Cluster, arguments: argparse.Namespace) -> None:
