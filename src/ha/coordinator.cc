@@ -105,7 +105,7 @@ Task<> Coordinator::own_pool(const TakeoverRequest& request) {
   }
   if (cause.code == ErrorCode::kReservationConflict) record_probe("owner.reservation_conflict");
   cache_release_task_ = ownership_->release_caches();
- ownership_.reset();
+  ownership_.reset();
   is_handover_requested_ = false;
   standby_.resume(served_record, cause);
   partner_.publish_status();

@@ -77,7 +77,7 @@ class Coordinator {
   std::optional<Epoch> planned_takeover_epoch_;
   std::unique_ptr<Ownership> ownership_;
   Task<> cache_release_task_;
- Task<> task_;
+  Task<> task_;
 };
 
 }  // namespace pairstore

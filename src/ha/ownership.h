@@ -26,8 +26,8 @@ class Ownership {
   void handle_partner_change();
   void drop_mirror(std::string_view reason);
   // See Store::release_caches().
- Task<> release_caches() { return store_ ? store_->release_caches() : Task<>(); }
-// Only the first cause counts.
+  Task<> release_caches() { return store_ ? store_->release_caches() : Task<>(); }
+  // Only the first cause counts.
   void end_epoch(const Error& cause);
 
   [[nodiscard]] const std::optional<Error>& get_end_cause() const { return end_cause_; }

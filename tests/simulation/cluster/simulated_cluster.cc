@@ -113,7 +113,10 @@ Status SimulatedCluster::check_health() const {
     return make_problem("a shelf is down or being repaired");
   }
   for (const proto::DataDiskStatus& disk : owner.redundancy().disks()) {
-    if (disk.health() != proto::DISK_HEALTH_ONLINE) { return make_problem(fmt::format("data disk {} of shelf {} has {}", disk.slot_index(), disk.shelf_index(), proto::DiskHealth_Name(disk.health()))); }
+    if (disk.health() != proto::DISK_HEALTH_ONLINE) {
+      return make_problem(fmt::format("data disk {} of shelf {} has {}", disk.slot_index(),
+                                      disk.shelf_index(), proto::DiskHealth_Name(disk.health())));
+    }
   }
   if (owner.degraded_bytes() > 0) return make_problem("degraded_bytes is not 0");
   return {};

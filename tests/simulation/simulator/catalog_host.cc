@@ -32,8 +32,9 @@ Task<> CatalogHost::send_request() {
   const uint64_t max_length = random.draw_bool(0.7) ? 4 * kBlockSize : kMaxTransferSize;
   const SectorRange range =
       draw_sector_range(random, volume_ids_[name], values.size(), max_length / kSectorSize);
-  return !is_snapshot_name(name) && random.draw_bool(0.7) ? send_write(range, values)
-                               : verify_range(get_client(), range, values);
+  return !is_snapshot_name(name) && random.draw_bool(0.7)
+             ? send_write(range, values)
+             : verify_range(get_client(), range, values);
 }
 
 Task<> CatalogHost::send_command() {
@@ -57,8 +58,8 @@ Task<> CatalogHost::send_command() {
     co_await verify_catalog(get_client());
   } else {
     get_context().report_violation("catalog: command type {} returned '{}', expected '{}'",
-                                   std::to_underlying(command.operation_case()), describe_error_code(code),
-                                   describe_error_code(expected_code));
+                                   std::to_underlying(command.operation_case()),
+                                   describe_error_code(code), describe_error_code(expected_code));
   }
 }
 
@@ -87,7 +88,8 @@ Task<> CatalogHost::verify_catalog(PoolClient& client) {
     volume_ids_[volume.name()] = volume.id();
     const auto expected = model_.find(volume.name());
     if (expected == model_.end() || expected->second.size() * kSectorSize != volume.size_bytes()) {
-      get_context().report_violation("catalog: unexpected volume {} of {} bytes", volume.name(), volume.size_bytes());
+      get_context().report_violation("catalog: unexpected volume {} of {} bytes", volume.name(),
+                                     volume.size_bytes());
     }
   }
   if (volume_ids_.size() != model_.size()) {

@@ -18,11 +18,11 @@ std::string describe_record(const proto::MailboxRecord& record) {
   const auto describe_position = [](const proto::JournalPosition& position) {
     return fmt::format("{}:{}", position.epoch(), position.lsn());
   };
-  return fmt::format("epoch={} version={} owner={} {} checkpoint={} disk_log_start={} committed={}",
-                     record.epoch(), record.version(), record.current_owner(),
-                     proto::MirrorState_Name(record.mirror_state()),
-                     describe_position(record.checkpoint()), describe_position(record.disk_log_start()),
-                     describe_position(record.committed()));
+  return fmt::format(
+      "epoch={} version={} owner={} {} checkpoint={} disk_log_start={} committed={}",
+      record.epoch(), record.version(), record.current_owner(),
+      proto::MirrorState_Name(record.mirror_state()), describe_position(record.checkpoint()),
+      describe_position(record.disk_log_start()), describe_position(record.committed()));
 }
 
 bool is_rollback_detectable(SimulatedCluster& cluster, size_t shelf_index,
