@@ -28,6 +28,7 @@ std::vector<NodeAddresses> list_node_addresses(const ClusterConfig& config) {
 }
 
 bool is_tls_required(const ClusterConfig& config, const Address& address) {
+  if (address.port == 0) return false;  // A Unix socket never leaves the machine.
   const TlsMode mode = config.settings.tls.mode;
   return mode == TlsMode::kAuto ? !is_loopback_host(address.host) : mode == TlsMode::kAlways;
 }

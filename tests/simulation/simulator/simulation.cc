@@ -151,7 +151,8 @@ void Simulation::scrub_disks() {
       return status.redundancy().completed_scrub_count() >
              status_at_start.redundancy().completed_scrub_count();
     }
-    if (context_.world.run_task(start_scrub(cluster.get_operator_process(), cluster.get_pool()))) {
+    if (context_.world.run_task(start_scrub(cluster.get_operator_process(), cluster.get_pool(),
+                                            [](uint64_t /*read_bytes*/) {}))) {
       status_at_start = status;
     }
     return false;
@@ -163,8 +164,8 @@ void Simulation::check_stored_data() {
   SimulatedCluster& cluster = context_.cluster;
   for (size_t index = 0; index < kControllerCount; ++index) cluster.get_controller(index).kill();
   context_.world.run_for(std::chrono::seconds(1));  // Their last requests may still be in flight.
-  const auto defects =
-      context_.world.run_task(check_pool(cluster.get_operator_process(), cluster.get_pool()));
+  const auto defects = context_.world.run_task(check_pool(
+      cluster.get_operator_process(), cluster.get_pool(), [](uint64_t /*read_bytes*/) {}));
   if (!defects) {
     context_.report_violation("store check: {}", defects.error().message);
   } else if (!defects->empty()) {
