@@ -44,7 +44,7 @@ run_stage() {
       ;;
     threads)
       configure_tree build/tsan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_SANITIZERS=thread
-      build_tree build/tsan pairstore append_records library_test
+      build_tree build/tsan pairstore append_records check_history library_test
       PAIRSTORE_BUILD_DIR=build/tsan TSAN_OPTIONS="suppressions='$PWD/tests/tsan.supp'" run_pytest \
         -k 'test_crash_takeover or test_watchdog_restarts or test_link_failure or test_library'
       ;;
