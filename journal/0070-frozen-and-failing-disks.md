@@ -40,3 +40,7 @@ shelf frozen for 1 s under 128 concurrent 8 KiB reads, the slowest read of six r
   the manual now wait until every disk is online.
 - Of six safety checks that were removed one at a time, two failed no test: not writing to a deleted
   segment, and noticing a second replacement within a rebuild step. Each has a test now.
+- The full-journal fault test paused writes for 31 s at a load average above 100. Throttled checkpoints
+  took seconds, and in that time one of the six disks usually stalled for longer than its own threshold,
+  so 16 attempts were rolled back. The threshold is now shared by the pool's disks, and each disk that
+  answers again multiplies it by four, up to 1 s.

@@ -10,9 +10,11 @@ namespace {
 constexpr uint64_t kProbeTickCount = 2;
 constexpr uint64_t kMinStallTickCount = 6;
 
-// A stall makes the checkpoint start again, which costs more than waiting out a short one. So a
-// stall that ends within kMaxStallTickCount raises the disk's threshold for kFalseAlarmPeriod.
-constexpr uint64_t kMaxStallTickCount = 80;
+// A stall makes the checkpoint start again, so frequent short ones could keep a slow checkpoint
+// from ever ending. Each stall that ends by itself raises the threshold of all disks for
+// kFalseAlarmPeriod.
+constexpr uint64_t kStallThresholdGrowth = 4;
+constexpr uint64_t kMaxStallTickCount = 200;
 constexpr Duration kFalseAlarmPeriod = std::chrono::minutes(10);
 
 constexpr uint64_t kMaxWriteErrorCount = 3;
@@ -119,24 +121,22 @@ void DiskTable::handle_tick(size_t disk_index) {
   if (disk.is_stalled && silent_tick_count < kProbeTickCount) {
     record_probe("stripes.stalled_disk_answers");
     disk.is_stalled = false;
+    raised_stall_tick_count_ = kStallThresholdGrowth * get_stall_threshold();
+    last_false_alarm_time_ = environment_.runtime.get_time();
     on_health_change_();
-  } else if (disk.is_stalled) {
-    disk.last_stall_tick_count = silent_tick_count;
-    disk.last_stall_time = environment_.runtime.get_time();
   } else if (silent_tick_count >= kProbeTickCount && disk.is_usable()) {
     const size_t shelf_index = get_disk_address(disk_index).shelf_index;
     for (size_t index = shelf_index; index < disks_.size(); index += kShelfCount) {
       if (disks_[index]->is_usable()) disks_[index]->queue.send_probe();
     }
-    if (silent_tick_count >= get_stall_threshold(disk)) mark_silent_disks_stalled(shelf_index);
+    if (silent_tick_count >= get_stall_threshold()) mark_silent_disks_stalled(shelf_index);
   }
 }
 
-uint64_t DiskTable::get_stall_threshold(const Disk& disk) const {
+uint64_t DiskTable::get_stall_threshold() const {
   const bool had_false_alarm =
-      disk.last_stall_tick_count < kMaxStallTickCount &&
-      environment_.runtime.get_time() - disk.last_stall_time < kFalseAlarmPeriod;
-  return std::clamp(had_false_alarm ? 2 * disk.last_stall_tick_count : 0, kMinStallTickCount,
+      environment_.runtime.get_time() - last_false_alarm_time_ < kFalseAlarmPeriod;
+  return std::clamp(had_false_alarm ? raised_stall_tick_count_ : 0, kMinStallTickCount,
                     kMaxStallTickCount);
 }
 

@@ -34,8 +34,6 @@ struct Disk {
   DiskState state;
   // Checkpoints do not wait for the disk, because it has stopped answering.
   bool is_stalled = false;
-  uint64_t last_stall_tick_count = 0;
-  TimePoint last_stall_time;
   // Checkpoints leave the disk out for a while, because its writes keep failing.
   bool is_suspended = false;
   uint64_t repaired_block_count = 0;
@@ -69,7 +67,7 @@ class DiskTable {
   [[nodiscard]] bool is_next_slot_occupied() const;
   void refresh_state(size_t disk_index);
   void handle_tick(size_t disk_index);
-  [[nodiscard]] uint64_t get_stall_threshold(const Disk& disk) const;
+  [[nodiscard]] uint64_t get_stall_threshold() const;
   void mark_silent_disks_stalled(size_t shelf_index);
   void suspend_disk(size_t disk_index);
   void end_suspensions();
@@ -80,6 +78,8 @@ class DiskTable {
   uint32_t generation_ = 0;
   std::vector<std::unique_ptr<Disk>> disks_;
   std::unique_ptr<Timer> suspension_timer_;
+  uint64_t raised_stall_tick_count_ = 0;
+  TimePoint last_false_alarm_time_;
 };
 
 }  // namespace pairstore::stripes
