@@ -151,8 +151,7 @@ void Simulation::scrub_disks() {
       return status.redundancy().completed_scrub_count() >
              status_at_start.redundancy().completed_scrub_count();
     }
-    if (context_.world.run_task(start_scrub(cluster.get_operator_process(), cluster.get_pool(),
-                                            [](uint64_t /*read_bytes*/) {}))) {
+    if (context_.world.run_task(start_scrub(cluster.get_operator_process(), cluster.get_pool()))) {
       status_at_start = status;
     }
     return false;
