@@ -34,7 +34,11 @@ a write are thus ordered by the journal, however long the write was delayed.
 - The gateway must listen before it fences its predecessor, but must hold the claim before it serves
   a read. It takes the claim in a temporary session first.
 
-Client IDs belong to one pool, so a move keeps only the host-level part of a fence.
+Client IDs belong to one pool, so a move keeps only the host-level part of a fence, and the source
+refuses the redirect to the clients that it has fenced. That missed a fence set in the destination
+before a client followed: its new session had a higher ID than the fence, and it wrote again. A
+follower now asks the destination first, which refuses it if it has fenced the host from that volume.
+Giving the follower's session an older ID was rejected, because its other volumes share that session.
 
 ## Cost
 

@@ -241,6 +241,14 @@ class VolumeClient final : public PoolClient {
     activation.mutable_move()->mutable_activate_import();
     const Status status = co_await (*client)->execute_command(activation);
     if (!status || location_ != source) co_return status;
+
+    // The destination may have fenced this host before this client had a session there. A fence
+    // that follows this query covers the session's client ID.
+    query.set_move_id(result->redirect().move_id());
+    query.set_locate_volume_id(result->redirect().volume_id());
+    const auto admission = co_await (*client)->query_move(query);
+    if (location_ != source) co_return Status();
+    if (!admission) co_return forward_error(admission);
     location_ = {.client = *client, .volume_id = result->redirect().volume_id()};
     // The writer claim has moved too. Joining it lets the end of the new session release it.
     if (is_attached_)

@@ -131,6 +131,21 @@ Status AccessControl::check_follower(ClientId client_id, const proto::VolumeAcce
       client.host_name);
 }
 
+Status AccessControl::check_incoming_follower(ClientId client_id,
+                                              const proto::VolumeAccess& access) const {
+  const WriterSession client = get_writer(client_id, sessions_.get_owner(client_id));
+  const auto excludes_client = [&client](const proto::VolumeAccess::Fence& fence) {
+    // An imported fence has no last_client_id. The pool that set it has checked the client.
+    return fence.host_name() == client.host_name && fence.last_client_id() != 0 &&
+           fence.exempt_client_id() != client.first_client_id;
+  };
+  if (absl::c_none_of(access.fences(), excludes_client)) return {};
+  return make_error(
+      ErrorCode::kReservationConflict,
+      "host '{}' was fenced from the volume after it moved; attach again from a new process",
+      client.host_name);
+}
+
 Status AccessControl::check_command(CredentialId credential_id, const proto::Command& command) {
   if (credential_id == kAdministratorCredentialId || command.has_fence_earlier_sessions() ||
       command.has_close_session() || command.access().has_attach_volume() ||

@@ -37,6 +37,10 @@ class AccessControl {
   // Checks a client against the last access state of a volume that has moved, whose new pool does
   // not know which clients were fenced here. Requires an open session.
   [[nodiscard]] Status check_follower(ClientId client_id, const proto::VolumeAccess& access) const;
+  // Checks a client that follows a volume into this pool. It predates every fence that was set here
+  // on that volume, even if its client ID is higher. Requires an open session.
+  [[nodiscard]] Status check_incoming_follower(ClientId client_id,
+                                               const proto::VolumeAccess& access) const;
   static Status check_command(CredentialId credential_id, const proto::Command& command);
   // Fails if a registered host holds the writer claim of the volume.
   [[nodiscard]] Status check_unclaimed(const std::string& volume_name) const;

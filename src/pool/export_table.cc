@@ -90,13 +90,16 @@ std::vector<MoveItem> ExportTable::list_items(const Export& move) const {
 }
 
 Result<proto::MoveQueryResult::Redirect> ExportTable::get_redirect(VolumeId volume_id,
-                                                                   ClientId client_id) const {
+                                                                   ClientId client_id,
+                                                                   bool is_incoming) const {
   const Export& move = *std::ranges::find_if(exports_, [volume_id](const Export& candidate) {
     return absl::c_linear_search(candidate.source_ids(), volume_id);
   });
   const auto index =
       static_cast<int>(absl::c_find(move.source_ids(), volume_id) - move.source_ids().begin());
-  const Status status = access_.check_follower(client_id, move.source_access(index));
+  const proto::VolumeAccess& access = move.source_access(index);
+  Status status = access_.check_follower(client_id, access);
+  if (status && is_incoming) status = access_.check_incoming_follower(client_id, access);
   if (!status) return forward_error(status);
   proto::MoveQueryResult::Redirect redirect;
   redirect.set_move_id(move.move_id());

@@ -24,7 +24,8 @@ class ExportTable {
   [[nodiscard]] std::vector<proto::MoveItem> list_items(const proto::Export& move) const;
   // Requires a moved volume and an open session. Fails if the client may not follow the volume.
   [[nodiscard]] Result<proto::MoveQueryResult::Redirect> get_redirect(VolumeId volume_id,
-                                                                      ClientId client_id) const;
+                                                                      ClientId client_id,
+                                                                      bool is_incoming) const;
 
   static bool accepts_command(const proto::MoveCommand& command);
   // A failed command changes nothing.

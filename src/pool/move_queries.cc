@@ -47,7 +47,8 @@ Task<MoveQueryHandler::QueryResult> MoveQueryHandler::answer_query(RequestContex
     co_return make_error(ErrorCode::kInvalidArgument, "malformed MoveQuery");
   }
   if (query->has_locate_volume_id()) {
-    co_return locate_volume(context.request.client_id, query->locate_volume_id());
+    co_return locate_volume(context.request.client_id, query->locate_volume_id(),
+                            /*is_incoming=*/query->move_id() != 0);
   }
   if (context.credential_id != kAdministratorCredentialId) {
     co_return make_error(ErrorCode::kPermissionDenied, "this MoveQuery needs the cluster secret");
@@ -78,15 +79,22 @@ MoveQueryResult MoveQueryHandler::list_moves(uint64_t move_id) const {
 }
 
 MoveQueryHandler::QueryResult MoveQueryHandler::locate_volume(ClientId client_id,
-                                                              VolumeId volume_id) const {
+                                                              VolumeId volume_id,
+                                                              bool is_incoming) const {
   const PoolState& state = dependencies_.state;
   // A fenced client must not follow the volume to a pool where it is not fenced.
   const Status session = state.get_sessions().check_session(client_id);
   if (!session) return forward_error(session);
   const auto volume = state.get_catalog().check_read_range(volume_id, 0, kSectorSize);
+  if (volume && is_incoming) {
+    const AccessControl& access = state.get_access();
+    const Status status =
+        access.check_incoming_follower(client_id, access.describe_volume(volume_id));
+    if (!status) return forward_error(status);
+  }
   if (volume) return {};
   if (volume.error().code != ErrorCode::kMoved) return forward_error(volume);
-  auto redirect = state.get_exports().get_redirect(volume_id, client_id);
+  auto redirect = state.get_exports().get_redirect(volume_id, client_id, is_incoming);
   if (!redirect) return forward_error(redirect);
   MoveQueryResult result;
   *result.mutable_redirect() = std::move(*redirect);

@@ -27,7 +27,8 @@ class MoveQueryHandler {
   Task<> send_result(RequestContext context, Task<QueryResult> task);
   Task<QueryResult> answer_query(RequestContext context, ByteSpan payload);
   [[nodiscard]] proto::MoveQueryResult list_moves(uint64_t move_id) const;
-  [[nodiscard]] QueryResult locate_volume(ClientId client_id, VolumeId volume_id) const;
+  [[nodiscard]] QueryResult locate_volume(ClientId client_id, VolumeId volume_id,
+                                          bool is_incoming) const;
   [[nodiscard]] QueryResult list_images(const proto::MoveQuery& query) const;
   [[nodiscard]] Task<QueryResult> find_changes(proto::MoveQuery::FindChanges query) const;
 

@@ -34,6 +34,21 @@ class MoveTest : public testing::Test, public MoveCluster {
     ASSERT_TRUE(world.run_task(std::move(task)));
     EXPECT_GT(get_test_hooks().probe_counts["move.commit_refused"], 0);
   }
+  // Attaches by force from a new process of the same host, which fences its older processes.
+  PoolClient& force_attach(size_t pair_index) {
+    const VolumeId id = list_volumes(pair_index).volumes(0).id();
+    PoolClient& client = add_host(id, {}, pair_index);
+    EXPECT_TRUE(world.run_task(client.attach_volume(id, /*is_forced=*/true)));
+    return client;
+  }
+  void expect_only_successor_writes(PoolClient& successor) {
+    fill_range(successor, volume_id_, 0, kSectorSize, 2);
+    const Status status = world.run_task(write_sectors(host_, {volume_id_, 0, 1}, 3));
+    ASSERT_FALSE(status);
+    EXPECT_EQ(status.error().code, ErrorCode::kReservationConflict);
+    EXPECT_FALSE(world.run_task(host_.attach_volume(volume_id_, /*is_forced=*/true)));
+    EXPECT_EQ(world.run_task(read_sectors(successor, {volume_id_, 0, 1})).value(), SectorValues{2});
+  }
 
   Process& mover_ = world.add_process("mover");
   VolumeId volume_id_ = add_volume("data");
@@ -180,6 +195,27 @@ TEST_F(MoveTest, MappingsClaimsAndFencesAreMoved) {
   const Status status = world.run_task(host_.attach_volume(volume_id_, /*is_forced=*/true));
   ASSERT_FALSE(status);
   EXPECT_THAT(status.error().message, HasSubstr("was fenced"));
+}
+
+TEST_F(MoveTest, ClientFencedInTheSourceCannotFollow) {
+  fill_range(host_, volume_id_, 0, kSectorSize, 1);
+  PoolClient& successor = force_attach(0);
+  ASSERT_TRUE(complete_move(begin_move(0, 1, {"data"})));
+  expect_only_successor_writes(successor);
+}
+
+TEST_F(MoveTest, ClientFencedInTheDestinationCannotFollow) {
+  fill_range(host_, volume_id_, 0, kSectorSize, 1);
+  ASSERT_TRUE(complete_move(begin_move(0, 1, {"data"})));
+  expect_only_successor_writes(force_attach(1));
+}
+
+TEST_F(MoveTest, ClientFencedInAnIntermediatePoolCannotFollow) {
+  fill_range(host_, volume_id_, 0, kSectorSize, 1);
+  ASSERT_TRUE(complete_move(begin_move(0, 1, {"data"})));
+  PoolClient& successor = force_attach(1);
+  ASSERT_TRUE(complete_move(begin_move(1, 2, {"data"})));
+  expect_only_successor_writes(successor);
 }
 
 TEST_F(MoveTest, LateSnapshotResizeAndLimitsAreMoved) {
