@@ -145,6 +145,12 @@ Task<PoolView> fetch_pool_view(Runtime& runtime, PoolLocator pool, Duration time
     const Task<> mailbox_read = fetch_mailbox_record(runtime, view, finished);
     if (mailbox_read.is_running()) co_await finished.wait(timeout);
   }
+  // The partner may have taken over while the query of a hung owner was timing out.
+  const size_t owner_index = get_owner_index(view);
+  const Result<proto::PoolStatus>& owner_reply = view.replies[owner_index];
+  if (owner_reply && owner_reply->record().epoch() < view.record.epoch()) {
+    co_await fetch_controller_reply(runtime, view, owner_index, timeout);
+  }
   co_return view;
 }
 

@@ -83,6 +83,11 @@ def test_watchdog_restarts_a_hung_controller(cluster, workload):
     assert cluster.get_node("pair0-a")["state"] == "down"
 
 
+def test_status_reports_a_takeover_that_finishes_while_it_waits(cluster):
+    cluster.run_dev("pause", "pair0-a", "pair0-a-watchdog")
+    assert "offline" not in cluster.run("status", "--timeout", "8s").stdout
+
+
 def test_test_alert_checks_the_watchdog_without_a_takeover(cluster):
     assert "pair0-a-watchdog to pair0-b" in cluster.run("test-alert", "pair0-a").stdout
     assert cluster.get_pools("pair0-a")[0]["current_owner"] == "pair0-a"
