@@ -1,1 +1,1 @@
-pairstore_add_library(load pairstore_api pairstore_client pairstore_uring)
+pairstore_add_library(load pairstore_admin pairstore_api pairstore_client pairstore_uring)

@@ -51,6 +51,7 @@ class HostGroup {
     if (workload_.read_fraction > 0 && !workload_.is_shared() && !workload_.skips_prefill) {
       on_phase(LoadPhase::kPrefill);
       run_on_every_host(&LoadHost::prefill_volume);
+      run_on_every_host([this](const LoadHost& host) { return wait_after_prefill(host); });
     }
     if (!should_stop_) {
       on_phase(LoadPhase::kLoad);
@@ -84,6 +85,11 @@ class HostGroup {
       volume.verifier =
           std::make_unique<VersionVerifier>(volume_key, workload_.block_size, volume.block_count);
     }
+  }
+
+  Task<> wait_after_prefill(const LoadHost& host) {
+    if (host.get_index() > 0) co_return;
+    co_await wait_for_journal_drain(*workers_.front().runtime, report_.volumes);
   }
 
   void run_timed_phase() {

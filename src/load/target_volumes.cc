@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "admin/pool_view.h"
 #include "api/volume_locator.h"
 #include "config/topology.h"
 #include "config/units.h"
+#include "io/condition.h"
 #include "load/sector_pattern.h"
 
 namespace pairstore {
@@ -15,6 +17,10 @@ namespace {
 constexpr uint64_t kDefaultScratchSize = 256 * kMiB;
 constexpr uint64_t kDefaultSharedBlockCount = 256;
 constexpr uint64_t kScanChunkSize = 4 * kMiB;
+// The open generation, up to 1/16 of a journal, stays until checkpoint.interval has passed.
+constexpr uint64_t kDrainedJournalDivisor = 16;
+constexpr Duration kJournalDrainTimeout = std::chrono::seconds(3);
+constexpr Duration kJournalPollInterval = std::chrono::milliseconds(20);
 
 ClusterClientOptions make_client_options(const Workload& workload) {
   return {.control_timeout = workload.timeout,
@@ -146,6 +152,18 @@ Task<Status> prepare_volumes(Runtime& runtime, const ClusterConfig& cluster,
   }
   std::ignore = co_await client.close_sessions();
   co_return status;
+}
+
+Task<> wait_for_journal_drain(Runtime& runtime, std::span<const VolumeDescription> volumes) {
+  const TimePoint deadline = runtime.get_time() + kJournalDrainTimeout;
+  for (const VolumeDescription& volume : volumes) {
+    while (runtime.get_time() < deadline) {
+      const PoolView view = co_await fetch_pool_view(runtime, volume.pool, kDefaultStatusTimeout);
+      const proto::PoolStatus& pool = view.get_best_reply();
+      if (pool.journal_used_bytes() <= pool.journal_size_bytes() / kDrainedJournalDivisor) break;
+      co_await sleep_for(runtime, kJournalPollInterval);
+    }
+  }
 }
 
 Task<Status> delete_scratch_volumes(Runtime& runtime, const ClusterConfig& cluster,

@@ -19,6 +19,10 @@ Task<Result<std::vector<VolumeDescription>>> select_volumes(Runtime& runtime,
 Task<Status> prepare_volumes(Runtime& runtime, const ClusterConfig& cluster,
                              const Workload& workload, std::span<VolumeDescription> volumes);
 
+// Waits for the checkpoints of a prefill, which would otherwise delay the measured load. Returns
+// after a timeout if other hosts keep a journal filled.
+Task<> wait_for_journal_drain(Runtime& runtime, std::span<const VolumeDescription> volumes);
+
 // Deletes the scratch volumes that prepare_volumes() has created, even if it failed.
 Task<Status> delete_scratch_volumes(Runtime& runtime, const ClusterConfig& cluster,
                                     const Workload& workload,
