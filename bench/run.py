@@ -22,7 +22,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 from harness.cluster import BUILD_DIRECTORY, Cluster  # noqa: E402
 from pause_scenarios import PAUSE_SCENARIOS  # noqa: E402
 from speed_scenarios import SPEED_SCENARIOS  # noqa: E402
-from testbed import Figures, Testbed, restore_pair, start_pair  # noqa: E402
+from testbed import Figures, Testbed, restore_pair, start_pair, store_data  # noqa: E402
 
 SCENARIOS = PAUSE_SCENARIOS | SPEED_SCENARIOS
 GROUPS = {"headline": ["kill", "saturation"], "pauses": list(PAUSE_SCENARIOS),
@@ -52,6 +52,7 @@ def parse_arguments() -> argparse.Namespace:
         help="where disks and journals are stored; default: /var/tmp")
     add("--journal-directory", type=Path, help="store the journals here instead, such as /dev/shm")
     add("--volume-size", default="256M", help="default: 256M")
+    add("--stored-data", metavar="SIZE", help="written to pair0-a first, to enlarge its block map")
     add("--up-options", type=shlex.split, default=[],
         help="passed to `dev up`, as in --up-options='--pools-per-controller 2'")
     add("--json", action="store_true", help="print every trial's values as JSON")
@@ -104,6 +105,9 @@ def run_trial(scenario: str, cluster: Cluster, arguments: argparse.Namespace) ->
 
 
 def run_trials(clusters: list[Cluster], arguments: argparse.Namespace) -> Results:
+    if arguments.stored_data:
+        for cluster in clusters:
+            store_data(cluster, arguments.stored_data)
     results: Results = collections.defaultdict(dict)
     for scenario, trial in itertools.product(arguments.scenarios, range(arguments.trials)):
         print(f"{scenario}: trial {trial + 1} of {arguments.trials}", file=sys.stderr)

@@ -1,6 +1,7 @@
 """Latency and throughput, each beside its reference where there is one."""
 
 import json
+import statistics
 import subprocess
 import tempfile
 import time
@@ -11,6 +12,7 @@ from harness.cluster import BUILD_DIRECTORY, CONTROLLERS, JsonObject
 from harness.waiting import wait_until
 from testbed import Figures, Scenario, Testbed
 
+SATURATION_LOAD = {"hosts": 16, "queue_depth": 32}
 # 30,000 writes/s of 8 KiB per controller, and as many reads.
 PEAK_LOAD = {"rate": 120_000, "read_fraction": 0.5, "block_size": "8K", "hosts": 64,
              "volumes_per_pool": 4, "skewed": True, "burst_factor": 2}
@@ -34,7 +36,7 @@ def run_fio_writes(testbed: Testbed, *options: str) -> JsonObject:
 
 
 def measure_saturation(testbed: Testbed) -> Figures:
-    report = testbed.measure_load(hosts=16, queue_depth=32)
+    report = testbed.measure_load(**SATURATION_LOAD)
     return {
         "4 KiB writes/s": report["write"]["per_second"],
         "write p99 (us)": report["write"]["p99_us"],
@@ -43,6 +45,26 @@ def measure_saturation(testbed: Testbed) -> Figures:
         "server CPU (cores)": report["server_cores"],
         "generator CPU (cores)": report["generator_cores"],
     }
+
+
+def measure_sustained_saturation(testbed: Testbed) -> Figures:
+    """Report the second half of the load, when the volumes are full and garbage is collected."""
+    report = testbed.measure_load(**SATURATION_LOAD, interval="1s")
+    intervals = report["timeline"][testbed.duration_seconds // 2:testbed.duration_seconds]
+    rates = [interval["write_count"] for interval in intervals]
+    return {
+        "4 KiB writes/s": report["write"]["per_second"],
+        "writes/s in the second half": statistics.mean(rates),
+        "writes/s in its slowest second": min(rates),
+        "write p99 (us)": report["write"]["p99_us"],
+        "server CPU (cores)": report["server_cores"],
+    }
+
+
+def measure_idle(testbed: Testbed) -> Figures:
+    get_server_cores = testbed.start_server_cpu_meter()
+    time.sleep(testbed.duration_seconds)
+    return {"server CPU (% of one core)": 100 * get_server_cores()}
 
 
 def measure_depth_one(testbed: Testbed) -> Figures:
@@ -150,6 +172,8 @@ def measure_sequential(testbed: Testbed) -> Figures:
 
 SPEED_SCENARIOS: dict[str, Scenario] = {
     "saturation": measure_saturation,
+    "sustained": measure_sustained_saturation,
+    "idle": measure_idle,
     "depth-1": measure_depth_one,
     "nbd": measure_nbd,
     "nbd-one-volume": lambda testbed: measure_nbd(testbed, CONTROLLERS[:1]),

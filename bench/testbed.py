@@ -31,11 +31,13 @@ class Testbed:
         options = {"duration": "24h", "timeout": "60s", "size": self.volume_size, **options}
         return self.cleanup.enter_context(BenchProcess(self.cluster, **options))
 
+    def start_server_cpu_meter(self) -> Callable[[], float]:
+        return start_cpu_meter([self.cluster.get_process_id(node) for node in self.running_nodes])
+
     def measure_load(self, **options: object) -> JsonObject:
         """Run a load for the trial's duration. Return its report, with the cores in use added."""
         load = self.start_load(**options)
-        servers = [self.cluster.get_process_id(node) for node in self.running_nodes]
-        get_server_cores = start_cpu_meter(servers)
+        get_server_cores = self.start_server_cpu_meter()
         get_generator_cores = start_cpu_meter([load.process.pid])
         time.sleep(self.duration_seconds)
         cores = {"server_cores": get_server_cores(), "generator_cores": get_generator_cores()}
@@ -80,6 +82,12 @@ def start_pair(binary: Path, disk_directory: Path, journal_directory: Optional[P
         with cluster:
             cluster.run_dev("up", "--base-port", base_port, *up_options)
             yield cluster
+
+
+def store_data(cluster: Cluster, size: str) -> None:
+    """Write a volume of size on pair0-a in full. A load with reads fills its volume first."""
+    cluster.run("bench", cluster.create_volume("stored", size), "--overwrite", "--read-fraction=1",
+                "--block-size=1M", "--duration=100ms")
 
 
 def restore_pair(cluster: Cluster) -> None:

@@ -12,13 +12,14 @@ print_heading() {
 }
 
 # Installs the missing packages of scripts/packages.txt whose group matches the pattern $1.
+# $2 names another package list.
 install_packages() {
   local package missing_packages=() as_root=()
   while read -r package; do
     if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
       missing_packages+=("$package")
     fi
-  done < <(awk -v group="$1" '/^[a-z]/ && $2 ~ group { print $1 }' scripts/packages.txt)
+  done < <(awk -v group="$1" '/^[a-z]/ && $2 ~ group { print $1 }' "${2:-scripts/packages.txt}")
   ((${#missing_packages[@]} > 0)) || return 0
   ((EUID == 0)) || as_root=(sudo)
   print_heading "Installing ${missing_packages[*]}"
