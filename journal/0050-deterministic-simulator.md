@@ -36,6 +36,11 @@ those that the damage budget refused) and 493 simulated hours, in 22 minutes wit
 machine. The fourth bug was the only failure. No seed found a lost or wrong write. No seed reached the
 probes `store.reclaim_transaction` and `store.zeroing_deferred`, or those for damage beyond the parity.
 
+The same seeds ran again at `889b4f4`, with access control in the workload: 85.3 million requests and
+1.44 million faults. Seeds 22065 and 82090 failed through a fault of the workload. A session expired
+during a volume creation, whose outcome was therefore unknown, and the repeated creation correctly got
+`kAlreadyExists`. The workload now looks the volume up before it repeats the creation.
+
 Failures in 200 seeds with one mechanism removed:
 
 | Mechanism | Failed seeds |

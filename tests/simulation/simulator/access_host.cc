@@ -27,6 +27,12 @@ Task<> AccessHost::send_request() {
 }
 
 Task<Status> AccessHost::run_round() {
+  if (range_.volume_id == 0 && std::exchange(has_requested_volume_, true)) {
+    // The earlier request failed with an unknown outcome.
+    const auto query = co_await get_client().query_volumes(kVolumeName);
+    if (!query) co_return forward_error(query);
+    if (!query->volumes().empty()) range_.volume_id = query->volumes(0).id();
+  }
   if (range_.volume_id == 0) {
     const std::string name = kVolumeName;
     const Result<VolumeId> volume_id = co_await create_volume(get_client(), name, kBlockSize);

@@ -28,6 +28,7 @@ class AccessHost final : public Host {
   Task<Status> revoke_host(RegisteredHost& host);
 
   SectorRange range_{.sector_count = 1};
+  bool has_requested_volume_ = false;
   uint64_t last_number_ = uint64_t{1} << 40U;  // For values, versions and credential IDs.
 };
 
