@@ -39,7 +39,8 @@ probes `store.reclaim_transaction` and `store.zeroing_deferred`, or those for da
 The same seeds ran again at `889b4f4`, with access control in the workload: 85.3 million requests and
 1.44 million faults. Seeds 22065 and 82090 failed through a fault of the workload. A session expired
 during a volume creation, whose outcome was therefore unknown, and the repeated creation correctly got
-`kAlreadyExists`. The workload now looks the volume up before it repeats the creation.
+`kAlreadyExists`. The workload now looks the volume up before it repeats the creation. With that
+change, at `1002cc3`, all 100,000 seeds passed, in 140 s on 16 VMs of 8 cores.
 
 Failures in 200 seeds with one mechanism removed:
 

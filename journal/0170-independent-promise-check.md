@@ -75,8 +75,8 @@ old gateways failed and a new gateway worked.
 1. **Throughput collapsed in run 2** while one controller served both pools. The median request took
    up to 1.5 s, and the open loop fell **47 s** behind its schedule, although requests kept completing.
    Healthy disks were declared stalled, and at least 89 checkpoints were rolled back. With the backoff
-   of `d4223d3`, run 3 rolled back 13, and an online pool fell at most 7 s behind. It also had no outage
-   as long as the VM replacement of run 2, and the network may have been the limit, so this does not
+   of `d4223d3`, run 3 rolled back 13, and the pool that never lost its owner fell 7 s behind. It
+   also had no outage as long as the VM replacement of run 2, and the network may have been the limit, so this does not
    show that the collapse is fixed.
 2. **The gateway's socket refused a connection**, once: its path existed between `bind` and `listen`.
    The path is now linked after `listen`.
