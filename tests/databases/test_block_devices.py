@@ -49,6 +49,12 @@ def kill_gateway(gateway):
     gateway.wait_for_exit(KILLED_STATUS)
 
 
+def wait_for_pending_request(writer, device):
+    # The inflight counters leave out flushes, whose callers wait in uninterruptible sleep.
+    writer.wait_until(f"{{ grep -q '[1-9]' /sys/block/{device}/inflight || "
+                      "grep -qs 'disk sleep' /proc/[0-9]*/task/*/status; }")
+
+
 @contextlib.contextmanager
 def write_to_ext4(guest, device):
     guest.run(f"mkfs.ext4 -q -b 4096 {device}; mount -t ext4 {device} /mnt")
@@ -71,7 +77,7 @@ def test_mounted_device_survives_storage_faults_and_gateway_restarts(cluster, gu
         writer.wait_for_progress()
 
         gateway.send_signal("STOP")
-        writer.wait_until("grep -q '[1-9]' /sys/block/nbd0/inflight")
+        wait_for_pending_request(writer, "nbd0")
         kill_gateway(gateway)
         cluster.run("volume", "resize", "records", "--size", "128M")
         gateway = attach_device(cluster, guest)
@@ -174,7 +180,7 @@ def test_qemu_disk_survives_a_takeover_and_gateway_restarts(cluster, tmp_path):
             crash_owner(cluster, writer.wait_for_progress)
             for stop_signal in (signal.SIGTERM, signal.SIGKILL) * 2:
                 gateway.process.send_signal(signal.SIGSTOP)
-                writer.wait_until("grep -q '[1-9]' /sys/block/vda/inflight")
+                wait_for_pending_request(writer, "vda")
                 gateway.process.send_signal(stop_signal)
                 gateway.process.send_signal(signal.SIGCONT)
                 gateway.process.wait()
