@@ -50,9 +50,10 @@ def kill_gateway(gateway):
 
 
 def wait_for_pending_request(writer, device):
-    # The inflight counters leave out flushes, whose callers wait in uninterruptible sleep.
-    writer.wait_until(f"{{ grep -q '[1-9]' /sys/block/{device}/inflight || "
-                      "grep -qs 'disk sleep' /proc/[0-9]*/task/*/status; }")
+    # This lists the requests that the driver has started. /sys/block/*/inflight omits flushes.
+    writer.wait_until(f"[ -d /tmp/debugfs/block/{device} ] || "
+                      "{ mkdir -p /tmp/debugfs && mount -t debugfs none /tmp/debugfs; }")
+    writer.wait_until(f"grep -q . /tmp/debugfs/block/{device}/hctx*/busy")
 
 
 @contextlib.contextmanager
