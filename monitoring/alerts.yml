@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $labels.pool }} would go offline if its owner failed."
 
+      - alert: PairstoreCheckpointBlocked
+        expr: max by (job, pair, pool) (pairstore_pool_checkpoint_blocked) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Checkpoints of {{ $labels.pool }} fail; `pairstore status` gives the reason."
+
       - alert: PairstoreMirrorStale
         expr: max by (job, pair, pool) (pairstore_pool_mirror_state{state="in_sync"}) == 0
         for: 1m

@@ -93,6 +93,20 @@ tests:
             exp_annotations:
               summary: "p would go offline if its owner failed."
 
+  - name: checkpoints fail
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_checkpoint_blocked{pool="p"}
+        values: 0x4 1x4
+    alert_rule_test:
+      - {alertname: PairstoreCheckpointBlocked, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreCheckpointBlocked
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "Checkpoints of p fail; `pairstore status` gives the reason."
+
   - name: the mirror is lost
     interval: 1m
     input_series:

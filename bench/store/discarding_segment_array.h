@@ -105,6 +105,7 @@ class DiscardingSegmentArray final : public SegmentArray {
     co_return std::vector<std::string>();
   }
   void handle_disk_state_change() override {}
+  bool has_write_quorum() const override { return true; }
   uint64_t get_degraded_bytes() const override { return 0; }
   proto::RedundancyStatus get_redundancy_status() const override { return {}; }
   Status fail_disk(DiskAddress) override { return {}; }

@@ -80,6 +80,7 @@ Json describe_pool(const PoolView& view) {
           {"handover_veto", reply.handover_veto()},
           {"giveback_manual",
            view.record.is_giveback_manual() || !view.pool.get_settings().giveback.automatic},
+          {"checkpoint_obstacle", reply.checkpoint_obstacle()},
           {"journal_used_bytes", reply.journal_used_bytes()},
           {"journal_size_bytes", journal_size_bytes},
           {"used_bytes", reply.used_bytes()},

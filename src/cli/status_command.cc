@@ -28,6 +28,10 @@ void append_pool_notes(const Json& pool, Table& notes) {
     add_note("Offline: " + get_text("reason"));
     return;
   }
+  if (!get_text("checkpoint_obstacle").empty()) {
+    add_note("Checkpoints fail, so writes wait once the journal is full: " +
+             get_text("checkpoint_obstacle"));
+  }
   if (!pool["takeover_possible"].get<bool>()) {
     add_note("Takeover is not possible: " + get_text("takeover_obstacle"));
   } else if (!get_text("handover_veto").empty()) {

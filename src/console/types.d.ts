@@ -37,6 +37,7 @@ interface Pool {
   takeover_possible: boolean;
   takeover_obstacle: string;
   handover_veto: string;
+  checkpoint_obstacle: string;
   journal_used_bytes: number;
   journal_size_bytes: number;
   used_bytes: number;

@@ -52,6 +52,7 @@ proto::PoolStatus Coordinator::get_status() const {
   status.set_provisioned_sector_count(
       node_.replica.state.get_catalog().count_provisioned_sectors());
   status.set_degraded_bytes(usage.degraded_bytes);
+  status.set_checkpoint_obstacle(ownership_->get_store().get_checkpoint_obstacle());
   if (const auto disks = get_disk_manager()) {
     *status.mutable_redundancy() = (*disks)->get_redundancy_status();
   }

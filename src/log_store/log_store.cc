@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kWriteRetryDelay = std::chrono::milliseconds(2);
 constexpr Duration kBlockedRetryDelay = std::chrono::seconds(1);
+// A checkpoint that loses a disk or a shelf starts again well within this time.
+constexpr Duration kMinReportedFailureDuration = std::chrono::seconds(3);
 // Freeing this many blocks takes about as long as writing one.
 constexpr uint64_t kFreedBlocksPerBatchBlock = 32;
 constexpr uint64_t kMinBatchBlocks = 8;
@@ -64,7 +66,11 @@ Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batc
   PAIRSTORE_CHECK(!unconfirmed_);
   while (true) {
     Result<std::string> root = co_await try_write_checkpoint(batch);
-    if (root) co_return root;
+    if (root) {
+      checkpoint_failures_.reset();
+      co_return root;
+    }
+    record_checkpoint_failure(root.error());
     // The partner would fail in the same way, and reads can go on until disks return or are added.
     record_probe("store.checkpoint_blocked");
     environment_.logger.log_error(
@@ -151,6 +157,7 @@ Task<Result<std::string>> LogStore::run_transaction(const CheckpointBatch& batch
     co_return encode_root(unconfirmed_->manifest, log_);
   }
   record_probe("store.checkpoint_rolled_back");
+  record_checkpoint_failure(checkpoint.error());
   environment_.logger.log_warning("checkpoint rolled back: {}", checkpoint.error().message);
   pages_.roll_back();
   log_.roll_back();
@@ -196,6 +203,11 @@ Task<Result<Checkpoint>> LogStore::append_checkpoint(const CheckpointBatch& batc
                          free_count, plan.min_free_segments);
   }
   co_return checkpoint;
+}
+
+void LogStore::record_checkpoint_failure(const Error& error) {
+  if (!checkpoint_failures_) checkpoint_failures_ = {.first_time = environment_.runtime.get_time()};
+  checkpoint_failures_->last_message = error.message;
 }
 
 void LogStore::commit_transaction() {
@@ -257,6 +269,13 @@ uint64_t LogStore::get_allocation_bound(BlockRange range) const {
 StoreUsage LogStore::get_usage() const {
   return {.used_bytes = confirmed_->map.used_blocks * kBlockSize,
           .degraded_bytes = array_->get_degraded_bytes()};
+}
+
+std::string LogStore::get_checkpoint_obstacle() const {
+  if (!array_->has_write_quorum()) return "too few data disks are available";
+  if (!checkpoint_failures_) return "";
+  const Duration duration = environment_.runtime.get_time() - checkpoint_failures_->first_time;
+  return duration >= kMinReportedFailureDuration ? checkpoint_failures_->last_message : "";
 }
 
 uint64_t LogStore::get_volume_used_bytes(VolumeId volume_id) const {

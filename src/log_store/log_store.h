@@ -36,9 +36,16 @@ class LogStore final : public Store {
 
   [[nodiscard]] uint64_t get_allocation_bound(BlockRange range) const override;
   [[nodiscard]] StoreUsage get_usage() const override;
+  [[nodiscard]] std::string get_checkpoint_obstacle() const override;
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const override;
 
  private:
+  // Of the attempts to write one checkpoint.
+  struct CheckpointFailures {
+    TimePoint first_time;
+    std::string last_message;
+  };
+
   [[nodiscard]] uint64_t get_max_batch_blocks() const;
   [[nodiscard]] SpaceDemand get_space_demand(const CheckpointBatch& batch) const;
   // Retries failed disk writes and reclaims space. Fails if space or a tree page is still missing.
@@ -51,6 +58,7 @@ class LogStore final : public Store {
   Task<Result<std::string>> run_transaction(const CheckpointBatch& batch, SpacePlan plan);
   Task<Result<BlockMapState>> update_block_map(const CheckpointBatch& batch, const SpacePlan& plan);
   Task<Result<Checkpoint>> append_checkpoint(const CheckpointBatch& batch, const SpacePlan& plan);
+  void record_checkpoint_failure(const Error& error);
   void commit_transaction();
   void set_confirmed(Checkpoint checkpoint);
   Task<> release_checkpoint(std::weak_ptr<const Checkpoint> previous,
@@ -67,6 +75,7 @@ class LogStore final : public Store {
   // Each read holds a reference, which keeps the checkpoint's segments from being reused.
   std::shared_ptr<const Checkpoint> confirmed_;
   std::optional<Checkpoint> unconfirmed_;
+  std::optional<CheckpointFailures> checkpoint_failures_;
   absl::btree_set<SegmentId> damaged_segment_ids_;
   BlockReader reader_;
   Task<> release_task_;

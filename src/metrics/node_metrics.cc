@@ -78,6 +78,8 @@ void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
                     status.journal_used_bytes());
   metrics.add_gauge("pool_journal_size_bytes", "Capacity of the pool's journal.",
                     status.journal_size_bytes());
+  metrics.add_gauge("pool_checkpoint_blocked", "1 if no checkpoint can be written.",
+                    !status.checkpoint_obstacle().empty());
   metrics.add_gauge("pool_used_bytes", "Stored data, as of the last checkpoint.",
                     status.used_bytes());
   metrics.add_gauge("pool_capacity_bytes", "Usable capacity.", pool.get_pool().capacity_bytes);

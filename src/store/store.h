@@ -110,6 +110,8 @@ class Store {
   // Returns an upper bound of the growth of used_bytes from writing range, without I/O.
   [[nodiscard]] virtual uint64_t get_allocation_bound(BlockRange range) const = 0;
   [[nodiscard]] virtual StoreUsage get_usage() const = 0;
+  // Returns why checkpoints fail, or an empty string if they succeed or have failed only briefly.
+  [[nodiscard]] virtual std::string get_checkpoint_obstacle() const = 0;
   [[nodiscard]] virtual uint64_t get_volume_used_bytes(VolumeId volume_id) const = 0;
 
   virtual DiskManager& get_disk_manager() = 0;

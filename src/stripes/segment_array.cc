@@ -160,6 +160,10 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     handle_disk_change();
   }
 
+  bool has_write_quorum() const override {
+    return disks_.has_write_quorum(disks_.get_usable_disks());
+  }
+
   SegmentState get_segment_state(SegmentId segment_id) const override {
     const Segment& segment = *table_.get_segment(segment_id);
     return {.capacity_blocks = segment.row_capacity * segment.data_column_count,

@@ -151,6 +151,8 @@ class SegmentArray : public DiskManager {
   // State.
 
   virtual void handle_disk_state_change() = 0;
+  // False while begin_checkpoint() would wait for disks.
+  [[nodiscard]] virtual bool has_write_quorum() const = 0;
   [[nodiscard]] virtual SegmentState get_segment_state(SegmentId segment_id) const = 0;
   // Returns capacity_blocks of a segment that is created now.
   [[nodiscard]] virtual uint32_t get_new_segment_capacity(SegmentWidth width) const = 0;

@@ -117,6 +117,18 @@ def test_gauges_follow_faults(cluster):
     wait_for_metric(ports["pair0-b"], "pool_takeover_ready", 0)
 
 
+def test_blocked_checkpoint_shows_in_metrics_and_status(cluster):
+    port = get_metrics_ports(cluster)["pair0-a"]
+    wait_for_metric(port, "pool_checkpoint_blocked", 0, pool=POOL)
+    cluster.run("disk", "fail", f"pair0-shelf0/{POOL}-data0")
+    cluster.run_dev("kill", "pair0-shelf1")
+    wait_for_metric(port, "pool_checkpoint_blocked", 1, pool=POOL)
+    assert re.search(f"{POOL} +Checkpoints fail.*too few data disks", cluster.run("status").stdout)
+    cluster.run_dev("start", "pair0-shelf1")
+    wait_for_metric(port, "pool_checkpoint_blocked", 0, pool=POOL)
+    cluster.wait_for_pools(checkpoint_obstacle="")
+
+
 def test_other_requests_are_refused(cluster):
     port = get_metrics_ports(cluster)["pair0-a"]
     assert fetch_path(port, "/")[0] == 404

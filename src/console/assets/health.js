@@ -11,6 +11,8 @@ const READY = { severity: "ok", label: "Takeover ready", reason: "" };
 const RULES = [
   ["critical", "Offline", ({ pools }) => pools.map((pool) =>
     pool.state === "offline" && pool.reason)],
+  ["critical", "Checkpoints fail", ({ pools }) => pools.map((pool) =>
+    pool.state === "online" && pool.checkpoint_obstacle)],
   ["critical", "Takeover impossible", ({ pools }) => pools.map((pool) =>
     pool.state === "online" && !pool.takeover_possible && pool.takeover_obstacle)],
   ["critical", "Data damaged", ({ pools }) => pools.map((pool) =>

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "unit/log_store/log_store_fixture.h"
 
 namespace pairstore {
@@ -65,6 +67,7 @@ TEST_F(LogStoreSpaceTest, BatchLargerThanTheDisksWaitsWhileReadsContinue) {
   bed_.run_for(std::chrono::seconds(5));
   expect_model_contents();
   ASSERT_TRUE(checkpoint.is_running());
+  EXPECT_THAT(store_->get_checkpoint_obstacle(), testing::HasSubstr("segments are in use"));
 
   checkpoint = {};
   reopen_store();
