@@ -182,7 +182,7 @@ Status AccessControl::apply_command(const proto::AccessCommand& command, ClientI
     case proto::AccessCommand::kMapVolume:
       return map_volume(*volume, command.map_volume());
     case proto::AccessCommand::kUnmapHostName:
-      remove_mapping(volume->id(), command.unmap_host_name());
+      unmap_volume(volume->id(), command.unmap_host_name());
       return {};
     case proto::AccessCommand::kIsShared:
       set_shared(volume->id(), command.is_shared());
@@ -257,6 +257,7 @@ Status AccessControl::put_host(const proto::HostRecord& host) {
   }
   const bool is_rotation =
       !is_host_deleted(host) && host.registration_id() == previous.registration_id();
+  if (!is_rotation) claims_.remove_host(host.name());
   const auto mappings = mappings_by_credential_.extract(previous.credential_id());
   if (mappings.empty()) return {};
   for (const auto& [volume_id, is_read_only] : mappings.mapped()) {
@@ -277,9 +278,18 @@ Status AccessControl::map_volume(const Volume& volume,
   if (host == nullptr || host->registration_id() != command.host().registration_id()) {
     return make_missing_host_error(host_name);
   }
-  if (command.is_read_only()) remove_mapping(volume.id(), host_name);  // Releases its claim.
+  if (command.is_read_only()) unmap_volume(volume.id(), host_name);
   add_mapping(volume.id(), host_name, command.is_read_only() || is_snapshot_name(volume.name()));
   return {};
+}
+
+void AccessControl::unmap_volume(VolumeId volume_id, const std::string& host_name) {
+  // Without a fence, the next mapping would admit the writes that the host has abandoned.
+  const proto::HostRecord* host = hosts_.find_by_name(host_name);
+  if (host != nullptr && check_mapping(host->credential_id(), volume_id, /*is_write=*/true)) {
+    claims_.fence_clients(volume_id, host_name, sessions_.get_last_client_id());
+  }
+  remove_mapping(volume_id, host_name);
 }
 
 Status AccessControl::assign_writer(const Volume& volume, const std::string& host_name) {
@@ -310,7 +320,6 @@ void AccessControl::remove_mapping(VolumeId volume_id, const std::string& host_n
   if (const proto::HostRecord* host = hosts_.find_by_name(host_name)) {
     mappings_by_credential_[host->credential_id()].erase(volume_id);
   }
-  if (claims_.get_holder(volume_id) == host_name) claims_.release_claim(volume_id);
 }
 
 }  // namespace pairstore

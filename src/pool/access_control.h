@@ -63,6 +63,7 @@ class AccessControl {
   Status attach_volume(const proto::AccessCommand::AttachVolume& command, ClientId client_id);
   Status put_host(const proto::HostRecord& host);
   Status map_volume(const Volume& volume, const proto::AccessCommand::MapVolume& command);
+  void unmap_volume(VolumeId volume_id, const std::string& host_name);
   Status assign_writer(const Volume& volume, const std::string& host_name);
   void add_mapping(VolumeId volume_id, const std::string& host_name, bool is_read_only);
   void remove_mapping(VolumeId volume_id, const std::string& host_name);

@@ -80,6 +80,24 @@ void WriterClaims::release_claim(VolumeId volume_id) {
   claim.host_name.clear();
 }
 
+void WriterClaims::fence_clients(VolumeId volume_id, const std::string& host_name,
+                                 ClientId last_client_id) {
+  const auto [entry, is_new] = claims_[volume_id].fences.try_emplace(host_name);
+  proto::VolumeAccess::Fence& fence = entry->second;
+  fence.set_host_name(host_name);
+  fence.set_last_client_id(last_client_id);
+  fence.clear_exempt_client_id();
+  if (is_new) fence.set_is_lifted(true);
+  if (get_holder(volume_id) == host_name) release_claim(volume_id);
+}
+
+void WriterClaims::remove_host(const std::string& host_name) {
+  for (auto& [volume_id, claim] : claims_) {
+    claim.fences.erase(host_name);
+    if (claim.host_name == host_name) release_claim(volume_id);
+  }
+}
+
 std::vector<VolumeId> WriterClaims::list_session_volumes(ClientId client_id) const {
   std::vector<VolumeId> volume_ids;
   for (auto entry = volumes_by_client_.lower_bound({client_id, 0});

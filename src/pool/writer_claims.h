@@ -46,6 +46,10 @@ class WriterClaims {
   // Fences any other holder. An empty host_name frees the claim.
   void assign_claim(VolumeId volume_id, std::string_view host_name, ClientId last_client_id);
   void release_claim(VolumeId volume_id);
+  // Fences the clients that the host has now, and releases its claim. Later ones are unaffected.
+  void fence_clients(VolumeId volume_id, const std::string& host_name, ClientId last_client_id);
+  // Requires that no client of the host can open a session any longer.
+  void remove_host(const std::string& host_name);
   // If keeps_claims, a claim remains with the host even if this was its last session.
   void remove_session(ClientId client_id, bool keeps_claims);
 

@@ -53,6 +53,46 @@ TEST_F(MappingTest, UnmappingRefusesQueuedWritesAndSurvivesATakeover) {
   EXPECT_EQ(write_sector(*connect_as(beta_)), kOk);
 }
 
+TEST_F(MappingTest, RemappingAdmitsNoWriteOfAnEarlierClient) {
+  const auto client = connect_as(alpha_);
+  EXPECT_TRUE(attach_volume(*client));
+  EXPECT_TRUE(attach_volume(*client, /*is_forced=*/true));  // Exempts it from its host's fence.
+  Task<Status> queued_write = queue_writes(*client);
+  unmap_alpha();
+  map_volume(alpha_, /*is_read_only=*/false);
+  EXPECT_EQ(get_code(cluster_.run_task(std::move(queued_write))), kReservationConflict);
+  cluster_.kill_owner();
+  EXPECT_EQ(write_sector(*connect_as(alpha_)), kOk);
+  EXPECT_EQ(write_sector(*client), kReservationConflict);
+  EXPECT_EQ(get_code(attach_volume(*client, /*is_forced=*/true)), kReservationConflict);
+  EXPECT_EQ(read_sector(*client), kOk);
+}
+
+TEST_F(MappingTest, OnlyTheLossOfWriteAccessFencesTheClientsOfASharedVolume) {
+  EXPECT_TRUE(administer([](auto& command) { command.mutable_access()->set_is_shared(true); }));
+  const auto client = connect_as(alpha_);
+  const auto other = connect_as(beta_);
+  EXPECT_EQ(write_sector(*client), kOk);
+  EXPECT_EQ(write_sector(*other), kOk);
+  map_volume(alpha_, /*is_read_only=*/true);
+  for (const proto::HostRecord& host : {alpha_, beta_}) map_volume(host, /*is_read_only=*/false);
+  EXPECT_EQ(write_sector(*client), kReservationConflict);
+  EXPECT_EQ(write_sector(*other), kOk);
+  EXPECT_EQ(write_sector(*connect_as(alpha_)), kOk);
+}
+
+TEST_F(MappingTest, DeletedHostLeavesNoClaimAndNoFence) {
+  unmap_alpha();
+  map_volume(alpha_, /*is_read_only=*/false);
+  EXPECT_EQ(write_sector(*connect_as(alpha_)), kOk);
+  put_host(make_host("alpha", /*credential_id=*/0, /*version=*/2));
+  const proto::VolumeAccess access =
+      cluster_.run_task(administrator_->query_volumes(kVolumeName)).value().volumes(0).access();
+  EXPECT_EQ(access.mappings_size(), 1);
+  EXPECT_EQ(access.writer_host_name(), "");
+  EXPECT_EQ(access.fences_size(), 0);
+}
+
 TEST_F(MappingTest, RotationRevokesTheOldCredentialAndKeepsTheMapping) {
   const auto client = connect_as(alpha_);
   EXPECT_EQ(write_sector(*client), kOk);
