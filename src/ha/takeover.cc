@@ -1,6 +1,7 @@
 #include "ha/takeover.h"
 
 #include "base/test_hooks.h"
+#include "ha/data_loss_report.h"
 #include "ha/journal_recovery.h"
 #include "journal/position_encoding.h"
 
@@ -126,17 +127,6 @@ Task<Status> replay_journal(const NodeContext& node, Store& store, JournalPositi
   co_return Status();
 }
 
-std::string describe_data_loss(const NodeContext& node, const proto::MailboxRecord& adopted) {
-  const JournalPosition& head = node.replica.get_ring().get_head();
-  const JournalPosition committed =
-      std::max(decode_position(adopted.committed()), head,
-               [](const auto& first, const auto& second) { return first.offset < second.offset; });
-  return fmt::format(
-      "pool {} was rolled back to LSN {}: every later write is lost (at least {} bytes of "
-      "journal, up to LSN {}); hosts must attach again",
-      node.pool.get_pool().name, head.lsn, committed.offset - head.offset, committed.lsn);
-}
-
 }  // namespace
 
 Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecord& record,
@@ -199,11 +189,13 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Ownership& owner
   if (status) status = check_journal_complete(node, adopted);
   const bool has_lost_data =
       !status || (is_in_sync(adopted) && !has_current_journal_id(node, adopted));
+  TakeoverResult result;
   if (has_lost_data) {
     record_probe("takeover.gap");
     if (!request.accept_data_loss) co_return forward_error(status);
+    result.data_loss = describe_data_loss(node.pool.get_pool().name, node.replica.get_ring(),
+                                          decode_position(adopted.committed()));
   }
-  TakeoverResult result{.data_loss = has_lost_data ? describe_data_loss(node, adopted) : ""};
   trace.finish_phase("recover");
 
   // Step 5: become the owner.

@@ -1,5 +1,6 @@
 """Pools stay offline rather than roll back: stale mirrors, gaps, and both controllers down."""
 
+import re
 import time
 
 import nbd
@@ -88,12 +89,24 @@ def test_gap_is_refused_unless_data_loss_is_accepted(cluster, start_gateway):
     assert "gap" in cluster.run("takeover", "pair0-a", "--from-disk-log", expected_status=1).stderr
     assert cluster.get_pools("pair0-a")[0]["state"] == "offline"
 
-    assert "lost" in cluster.run("takeover", "pair0-a", "--accept-data-loss").stdout
+    report = cluster.run("takeover", "pair0-a", "--accept-data-loss").stdout
+    assert re.search(r"\([1-9]\d* bytes of journal\) are lost, and an unknown number", report)
     with pytest.raises(nbd.Error):  # A host that saw the lost writes must attach again.
         journaled.write_batch(1)
     checkpointed.handle = start_gateway("checkpointed").connect("checkpointed")
     checkpointed.verify_contents()
     checkpointed.write_batch()
+
+
+def test_data_loss_that_the_mailbox_cannot_show_is_reported_as_unknown(cluster):
+    cluster.wait_for_pools(state="online", mirror_state="in_sync", journal_used_bytes=0)
+    cluster.run_dev("kill", *WATCHDOGS)
+    cluster.run_dev("kill", *CONTROLLERS)
+    (cluster.directory / "pair0-b" / "journal").unlink()
+    cluster.run_dev("start", "pair0-b")
+    report = cluster.run("takeover", "pair0-a", "--accept-data-loss").stdout
+    assert "an unknown number of later acknowledged writes may be lost" in report
+    assert not re.search(r"\b0 bytes", report)
 
 
 @pytest.mark.parametrize("first, second", [CONTROLLERS, CONTROLLERS[::-1]])
