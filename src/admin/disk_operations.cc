@@ -14,14 +14,14 @@ constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 constexpr Duration kAcceptanceTimeout = std::chrono::seconds(30);
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 
-std::unexpected<Error> make_offline_error(const PoolView& view) {
-  return make_error(ErrorCode::kUnavailable, "pool {} is offline: {}; see `pairstore status`",
-                    view.pool.get_pool().name, view.get_offline_reason());
+std::unexpected<Error> make_no_server_error(const PoolView& view) {
+  return make_error(ErrorCode::kUnavailable, "pool {} {}; see `pairstore status`",
+                    view.pool.get_pool().name, view.get_redundancy_problem());
 }
 
 Task<Status> send_to_owner(Runtime& runtime, PoolLocator pool, proto::AdminRequest request) {
   const PoolView view = co_await fetch_pool_view(runtime, pool, kRequestTimeout);
-  if (!view.get_server_index()) co_return make_offline_error(view);
+  if (!view.get_server_index()) co_return make_no_server_error(view);
   const auto reply = co_await send_admin_request(runtime, pool, *view.get_server_index(), request,
                                                  kRequestTimeout);
   co_return reply ? Status() : forward_error(reply);
@@ -108,7 +108,7 @@ Result<DiskLocator> find_data_disk(const ClusterConfig& config, std::string_view
 }
 
 Result<proto::RedundancyStatus> get_redundancy_status(const PoolView& view) {
-  if (!view.get_server_index()) return make_offline_error(view);
+  if (!view.get_server_index()) return make_no_server_error(view);
   return view.get_best_reply().redundancy();
 }
 

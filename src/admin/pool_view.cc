@@ -10,6 +10,9 @@
 namespace pairstore {
 namespace {
 
+// The shelves are watched for this many detection.heartbeat_interval periods.
+constexpr int kHeartbeatWaitPeriods = 3;
+
 void keep_newer_record(proto::MailboxRecord& newest, const proto::MailboxRecord& candidate) {
   if (std::pair(candidate.epoch(), candidate.version()) >
       std::pair(newest.epoch(), newest.version())) {
@@ -31,15 +34,26 @@ Task<> fetch_controller_reply(Runtime& runtime, PoolView& view, size_t controlle
   }
 }
 
-Task<> fetch_mailbox_record(Runtime& runtime, PoolView& view, Condition& finished) {
-  const auto record = co_await read_mailbox_record(runtime, view.pool);
-  if (record) keep_newer_record(view.record, *record);
-  finished.notify_all();
-}
-
 size_t get_owner_index(const PoolView& view) {
   if (view.record.current_owner().empty()) return view.pool.get_pool().home_owner_index;
   return view.record.current_owner() == view.get_controller_name(0) ? 0 : 1;
+}
+
+// Reads the record. If its owner has not answered, also finds out whether the owner is running.
+Task<> inspect_mailbox(Runtime& runtime, PoolView& view, Condition& finished) {
+  ShelfClients shelves = connect_to_shelves(runtime, view.pool, std::nullopt);
+  ShelfVersions known_versions;
+  MailboxReader reader(runtime, view.pool, shelves, known_versions);
+  for (int period = 0; period <= kHeartbeatWaitPeriods && !view.is_owner_unreachable; ++period) {
+    if (period > 0)
+      co_await sleep_for(runtime, view.pool.get_settings().detection.heartbeat_interval);
+    const Result<proto::MailboxRecord> record = co_await reader.read_record();
+    if (!record) break;
+    keep_newer_record(view.record, *record);
+    if (view.replies[get_owner_index(view)]) break;
+    view.is_owner_unreachable = reader.has_seen_heartbeat(view.record);
+  }
+  finished.notify_all();
 }
 
 std::string explain_not_serving(const PoolView& view, size_t controller_index) {
@@ -95,6 +109,7 @@ const proto::PoolStatus& PoolView::get_best_reply() const {
 
 std::string PoolView::get_offline_reason() const {
   if (get_server_index()) return explain_missing_shelf_majority(*this);
+  if (is_owner_unreachable) return "";
   if (!replies[0] && !replies[1]) {
     return record.epoch() != 0
                ? "both controllers are down"
@@ -118,6 +133,7 @@ std::string PoolView::get_takeover_obstacle() const {
 }
 
 std::string PoolView::get_redundancy_problem() const {
+  if (is_owner_unreachable) return "has an owner that does not answer this machine";
   if (!get_server_index()) return "is offline: " + get_offline_reason();
   if (record.mirror_state() != proto::MIRROR_STATE_IN_SYNC) return "is not in sync";
   const std::string obstacle = get_takeover_obstacle();
@@ -142,7 +158,7 @@ Task<PoolView> fetch_pool_view(Runtime& runtime, PoolLocator pool, Duration time
   co_await first_reply;
   if (!view.get_server_index()) {
     Condition finished(runtime);
-    const Task<> mailbox_read = fetch_mailbox_record(runtime, view, finished);
+    const Task<> mailbox_read = inspect_mailbox(runtime, view, finished);
     if (mailbox_read.is_running()) co_await finished.wait(timeout);
   }
   // The partner may have taken over while the query of a hung owner was timing out.

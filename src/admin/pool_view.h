@@ -20,9 +20,11 @@ struct PoolView {
   std::array<Result<proto::PoolStatus>, kControllerCount> replies;
   // The newest record of all sources. Its epoch is 0 if no source has one.
   proto::MailboxRecord record;
+  // The owner does not answer this machine, but the shelves receive its heartbeats.
+  bool is_owner_unreachable = false;
 
-  // Returns nullopt if the pool is offline. A controller that has not yet noticed that record names
-  // its partner does not count as serving.
+  // Returns nullopt if the pool is offline or its owner is unreachable. A controller that has not
+  // yet noticed that record names its partner does not count as serving.
   [[nodiscard]] std::optional<size_t> get_server_index() const;
   // Returns the reply of the serving controller, or else any reply, or else an empty message.
   [[nodiscard]] const proto::PoolStatus& get_best_reply() const;

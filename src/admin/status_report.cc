@@ -75,6 +75,7 @@ Json describe_pool(const PoolView& view) {
           {"state", offline_reason.empty() ? "online" : "offline"},
           {"mirror_state", format_mirror_state(view.record.mirror_state())},
           {"reason", offline_reason},
+          {"owner_unreachable", view.is_owner_unreachable},
           {"takeover_possible", takeover_obstacle.empty()},
           {"takeover_obstacle", takeover_obstacle},
           {"handover_veto", reply.handover_veto()},

@@ -28,6 +28,9 @@ void append_pool_notes(const Json& pool, Table& notes) {
     add_note("Offline: " + get_text("reason"));
     return;
   }
+  if (pool["owner_unreachable"].get<bool>()) {
+    add_note("The owner is running, but does not answer this machine, so usage is unknown");
+  }
   if (!get_text("checkpoint_obstacle").empty()) {
     add_note("Checkpoints fail, so writes wait once the journal is full: " +
              get_text("checkpoint_obstacle"));
@@ -71,15 +74,15 @@ void print_report(const Json& report) {
   Table pools{{"POOL", "STATE", "HOME", "OWNER", "EPOCH", "MIRROR", "TAKEOVER", "JOURNAL", "USED"}};
   Table notes;
   for (const Json& pool : report["pools"]) {
-    const bool is_online = pool["state"] == "online";
+    const bool has_usage = pool["state"] == "online" && !pool["owner_unreachable"].get<bool>();
     const bool has_record = pool["epoch"] != 0;
     pools.push_back(
         {pool["name"], pool["state"], pool["home_owner"],
          has_record ? pool["current_owner"] : "unknown", has_record ? pool["epoch"].dump() : "-",
          has_record ? pool["mirror_state"] : "unknown",
          pool["takeover_possible"].get<bool>() ? "possible" : "impossible",
-         is_online ? format_usage(pool["journal_used_bytes"], pool["journal_size_bytes"]) : "-",
-         is_online ? format_usage(pool["used_bytes"], pool["capacity_bytes"]) : "-"});
+         has_usage ? format_usage(pool["journal_used_bytes"], pool["journal_size_bytes"]) : "-",
+         has_usage ? format_usage(pool["used_bytes"], pool["capacity_bytes"]) : "-"});
     append_pool_notes(pool, notes);
   }
   for (const Json& pair : report["pairs"]) {

@@ -34,6 +34,7 @@ interface Pool {
   state: string;
   mirror_state: string;
   reason: string;
+  owner_unreachable: boolean;
   takeover_possible: boolean;
   takeover_obstacle: string;
   handover_veto: string;

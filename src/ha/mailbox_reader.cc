@@ -62,6 +62,15 @@ bool MailboxReader::is_owner_silent() const {
                                 kShelfMajority);
 }
 
+bool MailboxReader::has_seen_heartbeat(const proto::MailboxRecord& record) const {
+  const auto is_witness = [&record](const ShelfView& view) {
+    return view.state && view.has_seen_heartbeat &&
+           view.state->reservation().epoch() == record.epoch() &&
+           view.state->reservation().holder() == record.current_owner();
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(views_, is_witness), kShelfMajority);
+}
+
 // Includes the slowest shelf's reply to an earlier read. Otherwise two controllers whose fastest
 // majorities differ could each wait forever for the other.
 proto::MailboxRecord MailboxReader::find_newest_record(proto::MailboxRecord newest) const {
@@ -77,6 +86,9 @@ void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfS
   if (!state || !view.state || state->heartbeat_count() != view.state->heartbeat_count()) {
     view.heartbeat_silence.record_activity();
   }
+  view.has_seen_heartbeat =
+      state && view.state && state->reservation().epoch() == view.state->reservation().epoch() &&
+      (view.has_seen_heartbeat || state->heartbeat_count() > view.state->heartbeat_count());
   view.is_owner_silent =
       view.heartbeat_silence.has_exceeded(pool_.get_settings().detection.peer_timeout);
   if (state) {

@@ -20,6 +20,8 @@ class MailboxReader {
 
   // True if the reads show no heartbeat on a shelf majority for detection.peer_timeout.
   [[nodiscard]] bool is_owner_silent() const;
+  // True if, between two reads, the owner in record has sent a heartbeat to a shelf majority.
+  [[nodiscard]] bool has_seen_heartbeat(const proto::MailboxRecord& record) const;
   // The last reply of the shelf, or nullopt if the last request failed.
   [[nodiscard]] const std::optional<proto::ShelfState>& get_shelf_state(size_t shelf_index) const {
     return views_[shelf_index].state;
@@ -32,6 +34,7 @@ class MailboxReader {
     size_t pending_count = 0;
     SilenceDetector heartbeat_silence;
     bool is_owner_silent = false;
+    bool has_seen_heartbeat = false;  // Under the reservation in state.
   };
 
   [[nodiscard]] proto::MailboxRecord find_newest_record(proto::MailboxRecord newest) const;

@@ -85,6 +85,18 @@ def test_partner_relays_for_one_cut_off_host(pair: IsolatedPair, load: RecordedL
     load.verify()
 
 
+@pytest.mark.parametrize("unreachable_nodes", [[OWNER], CONTROLLERS], ids=["owner", "both"])
+def test_status_tells_an_unreachable_owner_from_a_dead_one(
+        pair: IsolatedPair, unreachable_nodes: list[str]) -> None:
+    view = pair.get_view(OTHER_HOST)
+    pair.network.partition(unreachable_nodes, [OTHER_HOST])
+    view.wait_for_pools(OWNER, state="online", current_owner=OWNER, owner_unreachable=True)
+    wait_until(lambda: "does not answer this machine" in view.run("status").stdout)
+    pair.kill_both_controllers()
+    for pool in view.get_pools():
+        assert (pool["state"], pool["owner_unreachable"]) == ("offline", False)
+
+
 def test_frozen_watchdog_does_not_blame_its_controller(
         pair: IsolatedPair, load: RecordedLoad) -> None:
     epoch = pair.get_pool()["epoch"]
