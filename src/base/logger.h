@@ -30,7 +30,7 @@ class EventSink {
   virtual void append_event(const LogRecord& record) = 0;
 };
 
-// Writes records of one component to spdlog's default logger. Thread-safe if it has no event_sink.
+// Writes records of one component to spdlog's default logger. As thread-safe as event_sink.
 class Logger {
  public:
   explicit Logger(std::string component, EventSink* event_sink = nullptr)

@@ -142,7 +142,10 @@ Task<Result<BlockInterval>> BlockMapWriter::zero_within_budget(BlockRange range)
   co_return rest;
 }
 
-Task<Status> BlockMapWriter::write_blocks(std::span<const BlockWrite> writes) {
+Task<Status> BlockMapWriter::write_blocks(std::vector<BlockWrite> writes) {
+  std::ranges::sort(writes, {}, [](const BlockWrite& write) {
+    return std::pair(write.volume_id, write.block_index);
+  });
   const auto groups =
       split_writes(writes, kWritesPerLookupGroup, std::mem_fn(&BlockWrite::volume_id));
   for (const std::span<const BlockWrite> group : groups) {

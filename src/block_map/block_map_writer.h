@@ -22,7 +22,7 @@ class BlockMapWriter {
   // ranges are sorted and disjoint.
   Task<Status> zero_ranges(std::span<const BlockRange> ranges);
   // Appends the blocks to the log. writes are sorted, without duplicates.
-  Task<Status> write_blocks(std::span<const BlockWrite> writes);
+  Task<Status> write_blocks(std::vector<BlockWrite> writes);
   // Ignores the budget while more than max_used_blocks are used.
   Task<Status> run_sweeps(uint64_t max_used_blocks);
   // Moves the live blocks among those of a committed stripe, and returns their count.

@@ -3,6 +3,7 @@
 namespace pairstore {
 
 void EventLog::append_event(const LogRecord& record) {
+  const std::scoped_lock lock(mutex_);
   std::deque<proto::Event>& events = events_by_type_[record.event_type];
   if (events.size() == kMaxEventsPerType) events.pop_front();
   last_unix_time_ = std::max(get_unix_time_(), last_unix_time_ + Duration(1));
@@ -19,6 +20,7 @@ void EventLog::append_event(const LogRecord& record) {
 }
 
 std::vector<proto::Event> EventLog::list_events_after(Duration unix_time) const {
+  const std::scoped_lock lock(mutex_);
   std::vector<proto::Event> selected;
   for (const auto& [type, events] : events_by_type_) {
     for (const proto::Event& event : events) {

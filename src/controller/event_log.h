@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <mutex>
 
 #include "base/logger.h"
 #include "protocol/events.pb.h"
@@ -24,6 +25,7 @@ class EventLog final : public EventSink {
 
  private:
   std::function<Duration()> get_unix_time_;
+  mutable std::mutex mutex_;  // The store's worker appends too.
   Duration last_unix_time_{};
   std::map<std::string_view, std::deque<proto::Event>> events_by_type_;
 };

@@ -13,7 +13,7 @@ namespace {
 class Services {
  public:
   Services(Runtime& runtime, Network& link_network, const PoolNodeOptions& options,
-           JournalRegion& journal)
+           JournalRegion& journal, std::unique_ptr<WorkerLoop> worker)
       : runtime_(runtime),
         link_network_(link_network),
         partner_endpoint_(get_link_endpoint(options.pool, 1 - options.controller_index)),
@@ -23,6 +23,7 @@ class Services {
         hosts_(runtime, options.pool),
         nvme_target_(runtime, options.pool, options.controller_index),
         front_end_(hosts_, nvme_target_, load_),
+        store_worker_(std::move(worker), options.pool),
         coordinator_({.runtime = runtime,
                       .link_network = link_network,
                       .pool = options.pool,
@@ -30,6 +31,7 @@ class Services {
                       .incarnation = options.incarnation,
                       .master_key = options.master_key,
                       .journal = journal,
+                      .store_worker = store_worker_,
                       .hosts = front_end_,
                       .events = events_}),
         admin_(coordinator_, load_, events_, options) {}
@@ -100,6 +102,7 @@ class Services {
   HostService hosts_;
   nvme::Target nvme_target_;
   CombinedFrontEnd front_end_;
+  StoreWorker store_worker_;
   Coordinator coordinator_;
   AdminService admin_;
   std::vector<std::unique_ptr<Listener>> listeners_;
@@ -110,7 +113,10 @@ class ControllerPoolNode final : public PoolNode {
   explicit ControllerPoolNode(JournalRegion journal) : journal_(std::move(journal)) {}
 
   Status start(Runtime& runtime, Network& link_network, const PoolNodeOptions& options) {
-    services_ = std::make_unique<Services>(runtime, link_network, options, journal_);
+    auto worker = runtime.start_worker();
+    if (!worker) return forward_error(worker);
+    services_ =
+        std::make_unique<Services>(runtime, link_network, options, journal_, std::move(*worker));
     const size_t index = options.controller_index;
     Status status = services_->listen(
         runtime, runtime, get_controller_endpoint(options.pool, index), /*is_link=*/false);

@@ -1,1 +1,1 @@
-pairstore_add_library(ha pairstore_pool pairstore_shelf_client pairstore_log_store)
+pairstore_add_library(ha pairstore_pool pairstore_store_worker)

@@ -35,6 +35,7 @@ Coordinator::Coordinator(const Options& options)
             .logger = logger_,
             .replica = replica_,
             .shelves = shelves_,
+            .store_worker = options.store_worker,
             .partner = partner_},
       hosts_(options.hosts),
       standby_(node_, [this] { notify_change(); }),
@@ -104,7 +105,6 @@ Task<> Coordinator::own_pool(const TakeoverRequest& request) {
     logger_.log_warning("could not take the pool: {}", cause.message);
   }
   if (cause.code == ErrorCode::kReservationConflict) record_probe("owner.reservation_conflict");
-  cache_release_task_ = ownership_->release_caches();
   ownership_.reset();
   is_handover_requested_ = false;
   standby_.resume(served_record, cause);

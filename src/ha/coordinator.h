@@ -18,6 +18,7 @@ class Coordinator {
     uint64_t incarnation;
     std::string master_key;
     JournalRegion& journal;
+    StoreWorker& store_worker;
     HostFrontEnd& hosts;
     EventSink& events;
   };
@@ -76,7 +77,7 @@ class Coordinator {
   // The last epoch that an operator has ended on the home owner.
   std::optional<Epoch> planned_takeover_epoch_;
   std::unique_ptr<Ownership> ownership_;
-  Task<> cache_release_task_;
+
   Task<> task_;
 };
 

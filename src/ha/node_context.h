@@ -2,7 +2,7 @@
 
 #include "ha/partner_monitor.h"
 #include "ha/replica.h"
-#include "shelf_client/shelf_client.h"
+#include "store_worker/store_worker.h"
 
 namespace pairstore {
 
@@ -16,6 +16,7 @@ struct NodeContext {
   Logger logger;
   Replica& replica;
   ShelfClients& shelves;
+  StoreWorker& store_worker;
   PartnerMonitor& partner;
 
   [[nodiscard]] const Settings& get_settings() const { return pool.get_settings(); }

@@ -1,7 +1,5 @@
 #include "ha/ownership.h"
 
-#include "log_store/log_store.h"
-
 namespace pairstore {
 namespace {
 
@@ -32,15 +30,21 @@ Ownership::Ownership(const NodeContext& node, Callback<> on_end)
                 .on_check_confirmed = [this] { handle_replication_progress(); },
                 .on_failure = [this](const Error& error) { end_epoch(error); }}) {}
 
+Ownership::~Ownership() {
+  if (store_) store_->close();  // The worker uses memory of server_.
+}
+
 Task<Status> Ownership::open_store() {
-  store_ = std::make_unique<LogStore>(StoreEnvironment{
-      .runtime = node_.runtime,
-      .disks = mailbox_.get_reservation(),
-      .pool = node_.pool,
-      .logger = node_.logger.make_event_logger("disk"),
-      .request_checkpoint = [this] { request_checkpoint(); },
-      .commit_root = [this](std::string root) { return commit_store_root(std::move(root)); },
-  });
+  store_ = std::make_unique<StoreProxy>(
+      node_.store_worker, mailbox_.get_reservation(),
+      StoreEnvironment{
+          .runtime = node_.runtime,
+          .disks = mailbox_.get_reservation(),
+          .pool = node_.pool,
+          .logger = node_.logger.make_event_logger("disk"),
+          .request_checkpoint = [this] { request_checkpoint(); },
+          .commit_root = [this](std::string root) { return commit_store_root(std::move(root)); },
+      });
   return store_->open(mailbox_.get_record().store_root());
 }
 

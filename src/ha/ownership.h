@@ -2,6 +2,7 @@
 
 #include "ha/replicator.h"
 #include "pool/pool_server.h"
+#include "store_worker/store_proxy.h"
 
 namespace pairstore {
 
@@ -15,6 +16,9 @@ class Ownership {
  public:
   // Starts to reserve a new epoch. on_end is called when the Ownership is to be destroyed.
   Ownership(const NodeContext& node, Callback<> on_end);
+  Ownership(const Ownership&) = delete;
+  Ownership& operator=(const Ownership&) = delete;
+  ~Ownership();
 
   // These two require that the mailbox's record has a majority under this epoch.
   Task<Status> open_store();
@@ -25,8 +29,6 @@ class Ownership {
   Task<Status> quiesce();
   void handle_partner_change();
   void drop_mirror(std::string_view reason);
-  // See Store::release_caches().
-  Task<> release_caches() { return store_ ? store_->release_caches() : Task<>(); }
   // Only the first cause counts.
   void end_epoch(const Error& cause);
 
@@ -50,7 +52,7 @@ class Ownership {
   bool is_quiescing_ = false;
   Condition quiesce_condition_;
   Mailbox mailbox_;
-  std::unique_ptr<Store> store_;
+  std::unique_ptr<StoreProxy> store_;
   std::unique_ptr<Replicator> replicator_;
   std::unique_ptr<PoolServer> server_;
 };

@@ -3,6 +3,7 @@
 #include "io/clock.h"
 #include "io/file_system.h"
 #include "io/network.h"
+#include "io/worker_loop.h"
 
 namespace pairstore {
 
@@ -14,6 +15,8 @@ class Runtime : public Clock, public Network, public FileSystem {
   virtual uint64_t generate_random() = 0;
   // Changes whenever the machine may have lost its page cache.
   [[nodiscard]] virtual uint64_t get_boot_id() const = 0;
+  // At most one worker exists at a time.
+  virtual Result<std::unique_ptr<WorkerLoop>> start_worker() = 0;
 };
 
 }  // namespace pairstore

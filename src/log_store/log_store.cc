@@ -262,13 +262,10 @@ Task<std::vector<std::string>> LogStore::verify_contents() {
   return verify_checkpoint(pages_, *confirmed_);
 }
 
-uint64_t LogStore::get_allocation_bound(BlockRange range) const {
-  return range.block_count * kBlockSize;
-}
+uint64_t LogStore::get_used_bytes() const { return confirmed_->map.used_blocks * kBlockSize; }
 
 StoreUsage LogStore::get_usage() const {
-  return {.used_bytes = confirmed_->map.used_blocks * kBlockSize,
-          .degraded_bytes = array_->get_degraded_bytes()};
+  return {.used_bytes = get_used_bytes(), .degraded_bytes = array_->get_degraded_bytes()};
 }
 
 std::string LogStore::get_checkpoint_obstacle() const {

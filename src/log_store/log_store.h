@@ -28,13 +28,21 @@ class LogStore final : public Store {
   Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
   void confirm_checkpoint() override;
-  Task<> release_caches() override;
+
   void handle_disk_state_change() override;
+  // Empties the caches. The task frees their memory in slices, and may outlive the store.
+  // Destroying
+  // a store with full caches would block the event loop for up to 0.6 s per GiB.
+  Task<> release_caches();
+  // Of the last checkpoint that was opened or written, whether it is confirmed or not.
+  [[nodiscard]] const BlockMapState& get_latest_map() const {
+    return unconfirmed_ ? unconfirmed_->map : confirmed_->map;
+  }
   // See verify_checkpoint().
   Task<std::vector<std::string>> verify_contents();
   DiskManager& get_disk_manager() override { return *array_; }
 
-  [[nodiscard]] uint64_t get_allocation_bound(BlockRange range) const override;
+  [[nodiscard]] uint64_t get_used_bytes() const override;
   [[nodiscard]] StoreUsage get_usage() const override;
   [[nodiscard]] std::string get_checkpoint_obstacle() const override;
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const override;

@@ -106,9 +106,6 @@ CheckpointBatch IndexGeneration::make_batch(const JournalRing& ring) const {
          .block_index = key.second,
          .data = is_contiguous(refs) ? get_sector_data(ring, refs[0]) : nullptr});
   }
-  std::ranges::sort(batch.writes, {}, [](const BlockWrite& write) {
-    return BlockKey(write.volume_id, write.block_index);
-  });
   return batch;
 }
 

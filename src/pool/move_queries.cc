@@ -73,7 +73,7 @@ MoveQueryResult MoveQueryHandler::list_moves(uint64_t move_id) const {
   }
   const uint64_t capacity_bytes = dependencies_.pool.get_pool().capacity_bytes;
   result.set_free_bytes(capacity_bytes -
-                        std::min(capacity_bytes, dependencies_.store.get_usage().used_bytes));
+                        std::min(capacity_bytes, dependencies_.store.get_used_bytes()));
   result.set_last_client_id(dependencies_.state.get_sessions().get_last_client_id());
   return result;
 }

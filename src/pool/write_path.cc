@@ -23,15 +23,15 @@ RecordHeader make_record_header(const HostRequest& request, RecordType type) {
       .type = type};
 }
 
-uint64_t get_allocation_bound(const Store& store, const HostRequest& request) {
-  if (request.opcode == HostOpcode::kWrite)
-    return store.get_allocation_bound(get_block_range(request));
+// Returns by how much the request can increase the pool's used bytes.
+uint64_t get_allocation_bound(const HostRequest& request) {
+  if (request.opcode == HostOpcode::kWrite) {
+    return get_block_range(request).block_count * kBlockSize;
+  }
   // Zeroing part of a block rewrites the block.
   uint64_t bound = 0;
   for (const uint64_t edge : {request.offset, request.offset + request.length}) {
-    if (edge % kBlockSize == 0) continue;
-    bound += store.get_allocation_bound(
-        {.volume_id = request.volume_id, .first_block = edge / kBlockSize, .block_count = 1});
+    if (edge % kBlockSize != 0) bound += kBlockSize;
   }
   return bound;
 }
@@ -246,10 +246,10 @@ void WritePath::send_reply(const RequestContext& context, Status status) {
 }
 
 Result<std::optional<uint64_t>> WritePath::check_pool_space(const HostRequest& request) const {
-  const uint64_t bound = get_allocation_bound(store_, request);
+  const uint64_t bound = get_allocation_bound(request);
   if (bound == 0) return bound;
   const PoolConfig& pool = pool_.get_pool();
-  const uint64_t used_bytes = store_.get_usage().used_bytes;
+  const uint64_t used_bytes = store_.get_used_bytes();
   const uint64_t reserved_bytes = state_.get_allocation_bytes();
   const bool is_full = used_bytes > pool.capacity_bytes && request.opcode == HostOpcode::kWrite;
   if (!is_full &&

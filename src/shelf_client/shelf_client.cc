@@ -52,7 +52,8 @@ void ShelfClient::disconnect(const Error& error) {
     }
     channel = Channel();
   }
-  set_connected(false);
+  is_connected_ = false;
+  if (observer_ != nullptr) observer_->handle_disconnect(shelf_index_, error);
 }
 
 void ShelfClient::remove_observer() {
@@ -66,12 +67,13 @@ void ShelfClient::remove_observer() {
 }
 
 ShelfClient::ChannelIndex ShelfClient::select_channel(const ShelfRequest& request) {
-  if (request.disk_index == kMailboxDiskIndex) return kControl;
-  if (request.disk_index == kLogDiskIndex) return kLog;
-  return request.opcode == ShelfOpcode::kRead ? kDataRead : kDataWrite;
+  const bool is_data_read =
+      request.disk_index >= kFirstDataDiskIndex && request.opcode == ShelfOpcode::kRead;
+  return request.disk_index == kMailboxDiskIndex || is_data_read ? kControl : kBulk;
 }
 
 void ShelfClient::connect() {
+  if (channels_[kControl].connection) return;
   for (Channel& channel : channels_) {
     channel.connection = open_connection(runtime_, runtime_, endpoint_, Service::kShelf);
     channel.connection->set_callbacks({
@@ -82,7 +84,7 @@ void ShelfClient::connect() {
   }
   send_on_channel(channels_[kControl], {.opcode = ShelfOpcode::kKeepalive}, {},
                   [this](const Result<ByteSpan>& result) {
-                    if (result) set_connected(true);
+                    if (result) finish_connecting();
                   });
 }
 
@@ -147,13 +149,12 @@ void ShelfClient::handle_tick() {
   }
 }
 
-void ShelfClient::set_connected(bool is_connected) {
-  if (logger_ && is_connected && !std::exchange(logged_error_, {}).empty()) {
+void ShelfClient::finish_connecting() {
+  if (logger_ && !std::exchange(logged_error_, {}).empty()) {
     logger_->log_info("{} is available again", get_name());
   }
-  if (std::exchange(is_connected_, is_connected) != is_connected && observer_ != nullptr) {
-    observer_->handle_connection_change(shelf_index_);
-  }
+  is_connected_ = true;
+  if (observer_ != nullptr) observer_->handle_connect(shelf_index_);
 }
 
 void ShelfClient::complete_failed_requests() {

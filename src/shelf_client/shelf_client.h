@@ -19,13 +19,14 @@ class ShelfObserver {
  public:
   virtual ~ShelfObserver() = default;
 
-  // ShelfClient::is_connected() has changed. Called before outstanding requests fail.
-  virtual void handle_connection_change(size_t shelf_index) = 0;
+  virtual void handle_connect(size_t shelf_index) = 0;
+  // Also called for a failed attempt to connect, and before outstanding requests fail.
+  virtual void handle_disconnect(size_t shelf_index, const Error& cause) = 0;
   virtual void handle_reservation_conflict(const Error& error) = 0;
 };
 
-// A controller's connections to one pool's disks in one shelf. Reconnects by itself. Mailbox,
-// disk log, data reads and data writes each have a connection, so that none queues behind another.
+// An event loop's connections to one pool's disks in one shelf. Reconnects by itself. The disk log
+// and data writes use a second connection, so that other requests do not queue behind them.
 class ShelfClient {
  public:
   ShelfClient(Runtime& runtime, const PoolLocator& pool, size_t shelf_index,
@@ -45,13 +46,15 @@ class ShelfClient {
   void fail_request(Epoch epoch, ShelfCallback on_complete);
   // Closes the connections, fails outstanding requests and connects again after a delay.
   void disconnect(const Error& error);
+  // Ends that delay, if any. Requests may be sent at once.
+  void connect();
 
   void set_observer(ShelfObserver& observer) { observer_ = &observer; }
   // Also drops the callbacks of all requests that carry an epoch.
   void remove_observer();
 
  private:
-  enum ChannelIndex : uint8_t { kControl, kLog, kDataRead, kDataWrite, kChannelCount };
+  enum ChannelIndex : uint8_t { kControl, kBulk, kChannelCount };
 
   struct PendingRequest {
     Epoch epoch;
@@ -65,12 +68,12 @@ class ShelfClient {
   };
 
   static ChannelIndex select_channel(const ShelfRequest& request);
-  void connect();
+
   void send_on_channel(Channel& channel, ShelfRequest request, std::span<const ByteSpan> payload,
                        ShelfCallback on_complete);
   void handle_frame(Channel& channel, FrameType type, ByteSpan body);
   void handle_tick();
-  void set_connected(bool is_connected);
+  void finish_connecting();
   void complete_failed_requests();
 
   Runtime& runtime_;

@@ -44,7 +44,7 @@ struct BlockWrite {
 struct CheckpointBatch {
   std::vector<VolumeOperation> volume_operations;
   std::vector<BlockRange> zeroed_ranges;  // Sorted and disjoint.
-  std::vector<BlockWrite> writes;         // Sorted by volume and block, without duplicates.
+  std::vector<BlockWrite> writes;         // In any order, without duplicates.
   ByteSpan metadata;                      // Opaque: the volume catalog and the duplicate table.
 };
 
@@ -99,16 +99,11 @@ class Store {
   // refers to can be reused.
   virtual void confirm_checkpoint() = 0;
 
-  // Empties the caches. The task frees their memory in slices, and may outlive the Store.
-  // Destroying
-  // a Store with full caches would block the event loop for up to 0.6 s per GiB.
-  virtual Task<> release_caches() = 0;
-
   // DiskArray::get_disk_state() has changed for at least one disk.
   virtual void handle_disk_state_change() = 0;
 
-  // Returns an upper bound of the growth of used_bytes from writing range, without I/O.
-  [[nodiscard]] virtual uint64_t get_allocation_bound(BlockRange range) const = 0;
+  // The same as in get_usage(), but cheap enough for every write.
+  [[nodiscard]] virtual uint64_t get_used_bytes() const = 0;
   [[nodiscard]] virtual StoreUsage get_usage() const = 0;
   // Returns why checkpoints fail, or an empty string if they succeed or have failed only briefly.
   [[nodiscard]] virtual std::string get_checkpoint_obstacle() const = 0;

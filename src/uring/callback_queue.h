@@ -2,41 +2,46 @@
 
 #include <sys/eventfd.h>
 
-#include <mutex>
-#include <vector>
+#include <atomic>
 
 #include "base/types.h"
 #include "uring/file_descriptor.h"
 
 namespace pairstore {
 
-// Passes callbacks from any thread to the event loop that watches an eventfd.
+// Passes callbacks from any thread to the event loop that watches an eventfd. It takes no lock, and
+// makes no system call unless that loop is blocked.
 class CallbackQueue {
  public:
   explicit CallbackQueue(FileDescriptor event) : event_(std::move(event)) {}
+  CallbackQueue(const CallbackQueue&) = delete;
+  CallbackQueue& operator=(const CallbackQueue&) = delete;
+  ~CallbackQueue();
 
-  [[nodiscard]] int get_descriptor() const { return event_.get(); }
-
-  // Async-signal-safe.
+  // For any thread. wake_loop() is async-signal-safe.
   void wake_loop() const { eventfd_write(event_.get(), 1); }
+  void post_callback(Callback<> callback);
 
-  void post_callback(Callback<> callback) {
-    const std::scoped_lock lock(mutex_);
-    if (callbacks_.empty()) wake_loop();
-    callbacks_.push_back(std::move(callback));
-  }
-
-  std::vector<Callback<>> take_callbacks() {
-    eventfd_t wake_count = 0;
-    eventfd_read(event_.get(), &wake_count);
-    const std::scoped_lock lock(mutex_);
-    return std::exchange(callbacks_, {});
-  }
+  // For the loop.
+  [[nodiscard]] int get_descriptor() const { return event_.get(); }
+  [[nodiscard]] bool has_callbacks() const { return newest_.load() != nullptr; }
+  // The loop may block only if has_callbacks() is false after it has set this flag.
+  void set_loop_blocked(bool is_blocked) { is_loop_blocked_ = is_blocked; }
+  void clear_wakeups() const;
+  void run_callbacks();
 
  private:
+  struct Node {
+    Callback<> callback;
+    Node* next;
+  };
+
+  // Returns a list that starts with the oldest callback. The caller owns its nodes.
+  Node* take_nodes();
+
   FileDescriptor event_;
-  std::mutex mutex_;
-  std::vector<Callback<>> callbacks_;
+  std::atomic<Node*> newest_ = nullptr;
+  std::atomic<bool> is_loop_blocked_ = false;
 };
 
 }  // namespace pairstore

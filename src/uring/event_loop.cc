@@ -22,6 +22,7 @@ void EventLoop::run_iteration(Duration max_wait) {
       source->handle_events(event.events);
   }
   ready_events_ = {};
+  callbacks_.run_callbacks();
   timers_.run_zero_delay_timers();
   flush_sources();
   const Duration event_duration = get_time() - wake_time;
@@ -54,14 +55,23 @@ void EventLoop::wait_for_events(Duration max_wait) {
     const TimePoint previous_time = std::exchange(now, get_time());
     poll_policy_.record_yield(previous_time, now);
   }
-  if (ready_events_.empty()) {
-    collect_events(std::max(deadline - now, Duration::zero()));
+  bool has_event = now < poll_deadline;
+  if (!has_event) {
+    has_event = collect_events(std::max(deadline - now, Duration::zero()));
     now = get_time();
   }
-  poll_policy_.record_wait(now - start_time, !ready_events_.empty());
+  poll_policy_.record_wait(now - start_time, has_event);
 }
 
 bool EventLoop::collect_events(Duration timeout) {
+  const bool may_block = timeout > Duration::zero();
+  if (may_block) callbacks_.set_loop_blocked(true);
+  wait_on_epoll(callbacks_.has_callbacks() ? Duration::zero() : timeout);
+  if (may_block) callbacks_.set_loop_blocked(false);
+  return !ready_events_.empty() || callbacks_.has_callbacks();
+}
+
+void EventLoop::wait_on_epoll(Duration timeout) {
   constexpr std::chrono::seconds kSecond(1);
   timespec remaining{.tv_sec = timeout / kSecond, .tv_nsec = (timeout % kSecond).count()};
   while (true) {
@@ -69,7 +79,7 @@ bool EventLoop::collect_events(Duration timeout) {
                                          kMaxEventsPerIteration, &remaining, nullptr);
     if (event_count >= 0) {
       ready_events_ = std::span(event_storage_).first(event_count);
-      return event_count > 0;
+      return;
     }
     // SIGCONT interrupts the call. Polling again lets a resumed process read its input before its
     // timeouts fire.

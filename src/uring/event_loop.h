@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 #include "uring/buffer_pool.h"
-#include "uring/file_descriptor.h"
+#include "uring/callback_queue.h"
 #include "uring/poll_policy.h"
 #include "uring/timer_queue.h"
 
@@ -18,7 +18,8 @@ class EventSource;
 
 class EventLoop {
  public:
-  explicit EventLoop(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
+  EventLoop(FileDescriptor epoll, CallbackQueue& callbacks)
+      : epoll_(std::move(epoll)), callbacks_(callbacks) {}
 
   // Waits for at most max_wait, then handles ready descriptors, runs timers and flushes output.
   void run_iteration(Duration max_wait);
@@ -34,12 +35,14 @@ class EventLoop {
   static constexpr size_t kMaxEventsPerIteration = 128;
 
   void wait_for_events(Duration max_wait);
-  // Sets ready_events_. Returns false if there are none after timeout.
+  // Sets ready_events_. Returns false if there is no event and no callback after timeout.
   bool collect_events(Duration timeout);
+  void wait_on_epoll(Duration timeout);
   void run_background_work(TimePoint wake_time, Duration event_duration);
   void flush_sources();
 
   FileDescriptor epoll_;
+  CallbackQueue& callbacks_;
   BufferPool buffer_pool_;
   TimerQueue timers_;
   PollPolicy poll_policy_;

@@ -11,11 +11,14 @@
 #include "uring/socket_stream.h"
 #include "uring/tls_stream.h"
 #include "uring/uring_disk_file.h"
+#include "uring/worker_thread.h"
 
 namespace pairstore {
 namespace {
 
 constexpr Duration kProgressInterval = std::chrono::milliseconds(25);
+// Keeps the counters' cache lines from moving between cores in every iteration.
+constexpr Duration kMinProgressInterval = std::chrono::milliseconds(1);
 constexpr Duration kMaxIdleWait = std::chrono::hours(1);
 
 // Returns the first 64 bits of the kernel's random boot UUID.
@@ -34,13 +37,13 @@ Result<uint64_t> read_boot_id() {
 class LinuxRuntime final : public UringRuntime {
  public:
   LinuxRuntime(FileDescriptor epoll, FileDescriptor wake_event, uint64_t boot_id)
-      : loop_(std::move(epoll)),
-        callback_queue_(std::make_shared<CallbackQueue>(std::move(wake_event))),
-        callback_source_(loop_, *callback_queue_),
+      : callback_queue_(std::make_shared<CallbackQueue>(std::move(wake_event))),
+        loop_(std::move(epoll), *callback_queue_),
+        wakeup_source_(loop_, *callback_queue_),
         resolver_(callback_queue_),
         boot_id_(boot_id) {}
 
-  Status watch_callback_queue() { return callback_source_.watch_queue(); }
+  Status watch_callback_queue() { return wakeup_source_.watch_queue(); }
 
   void run() override {
     prctl(PR_SET_TIMERSLACK, 1UL);  // By default the kernel delays this thread's timers by 50 us.
@@ -115,32 +118,49 @@ class LinuxRuntime final : public UringRuntime {
 
   [[nodiscard]] uint64_t get_boot_id() const override { return boot_id_; }
 
+  Result<std::unique_ptr<WorkerLoop>> start_worker() override {
+    auto worker = create();
+    if (!worker) return forward_error(worker);
+    (*worker)->set_progress_counter(&worker_progress_.emplace());
+    return start_worker_thread(*this, std::move(*worker));
+  }
+
  private:
-  class CallbackSource final : private EventSource {
+  class WakeupSource final : private EventSource {
    public:
-    CallbackSource(EventLoop& loop, CallbackQueue& queue) : EventSource(loop), queue_(queue) {}
+    WakeupSource(EventLoop& loop, CallbackQueue& queue) : EventSource(loop), queue_(queue) {}
     Status watch_queue() { return start_watching(queue_.get_descriptor(), EPOLLIN); }
 
    private:
-    void handle_events(uint32_t /*epoll_events*/) override {
-      for (auto& callback : queue_.take_callbacks()) callback();
-    }
+    void handle_events(uint32_t /*epoll_events*/) override { queue_.clear_wakeups(); }
 
     CallbackQueue& queue_;
   };
 
   void run_iteration(Duration max_wait) {
     loop_.run_iteration(max_wait);
-    if (progress_counter_ != nullptr) progress_counter_->fetch_add(1, std::memory_order_relaxed);
+    if (progress_counter_ != nullptr && get_wake_time() >= next_progress_time_) report_progress();
   }
 
-  EventLoop loop_;
+  void report_progress() {
+    next_progress_time_ = get_wake_time() + kMinProgressInterval;
+    if (worker_progress_) {
+      const uint64_t progress = worker_progress_->load(std::memory_order_relaxed);
+      if (std::exchange(seen_worker_progress_, progress) == progress) return;
+    }
+    progress_counter_->fetch_add(1, std::memory_order_relaxed);
+  }
+
   std::shared_ptr<CallbackQueue> callback_queue_;  // Shared with the resolver's threads.
-  CallbackSource callback_source_;
+  EventLoop loop_;
+  WakeupSource wakeup_source_;
   Resolver resolver_;
   uint64_t boot_id_;
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<uint64_t>* progress_counter_ = nullptr;
+  TimePoint next_progress_time_;
+  uint64_t seen_worker_progress_ = 0;
+  std::optional<std::atomic<uint64_t>> worker_progress_;
 };
 
 }  // namespace

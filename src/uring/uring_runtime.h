@@ -43,8 +43,8 @@ class UringRuntime : public Runtime {
   // The total time in which the loop has neither waited nor polled.
   [[nodiscard]] virtual Duration get_busy_time() const = 0;
 
-  // The loop increments *counter in each iteration, and iterates at least every 25 ms. counter may
-  // be in shared memory and must have no other writer. nullptr removes it.
+  // The loop increments *counter every 1 to 50 ms, unless it or its worker hangs. counter may be in
+  // shared memory and must have no other writer. nullptr removes it.
   virtual void set_progress_counter(std::atomic<uint64_t>* counter) = 0;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulation/runtime/simulated_worker.h"
+
 namespace pairstore::simulation {
 
 Process::Process(World& world, Machine& machine, std::string name)
@@ -46,6 +48,10 @@ Result<std::unique_ptr<MappedRegion>> Process::map_file(const std::string& path,
 uint64_t Process::generate_random() { return world_.get_random().draw_bits(); }
 
 uint64_t Process::get_boot_id() const { return machine_.get_boot_id(); }
+
+Result<std::unique_ptr<WorkerLoop>> Process::start_worker() {
+  return create_simulated_worker(*this, world_.get_random());
+}
 
 Machine::Machine(World& world, std::string name)
     : world_(world),

@@ -58,6 +58,7 @@ class Process final : public Runtime {
                                                  size_t length) override;
   uint64_t generate_random() override;
   [[nodiscard]] uint64_t get_boot_id() const override;
+  Result<std::unique_ptr<WorkerLoop>> start_worker() override;
 
  private:
   class LinkNetwork final : public Network {

@@ -39,6 +39,7 @@ class InterceptingRuntime final : public Runtime {
   [[nodiscard]] TimePoint get_time() const override { return base_.get_time(); }
   uint64_t generate_random() override { return base_.generate_random(); }
   [[nodiscard]] uint64_t get_boot_id() const override { return base_.get_boot_id(); }
+  Result<std::unique_ptr<WorkerLoop>> start_worker() override { return base_.start_worker(); }
 
  private:
   class File final : public DiskFile {

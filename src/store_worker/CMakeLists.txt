@@ -1,0 +1,1 @@
+pairstore_add_library(store_worker pairstore_log_store pairstore_shelf_client)

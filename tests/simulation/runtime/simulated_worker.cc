@@ -1,0 +1,67 @@
+#include "simulation/runtime/simulated_worker.h"
+
+#include <deque>
+
+namespace pairstore::simulation {
+namespace {
+
+constexpr DurationRange kWakeupDelay{std::chrono::microseconds(1), std::chrono::microseconds(50)};
+constexpr DurationRange kPreemptionDelay{kWakeupDelay.max, std::chrono::milliseconds(10)};
+constexpr double kPreemptionProbability = 0.02;
+
+class DelayedQueue {
+ public:
+  DelayedQueue(Clock& clock, Random& random)
+      : random_(random), timer_(clock.create_timer([this] { run_callbacks(); })) {}
+
+  void post_callback(Callback<> callback) {
+    callbacks_.push_back(std::move(callback));
+    if (timer_->is_pending()) return;
+    const bool is_preempted = random_.draw_bool(kPreemptionProbability);
+    timer_->start(random_.draw_duration(is_preempted ? kPreemptionDelay : kWakeupDelay));
+  }
+
+  void run_callbacks() {
+    for (Callback<>& callback : std::exchange(callbacks_, {})) callback();
+  }
+
+ private:
+  Random& random_;
+  std::deque<Callback<>> callbacks_;
+  std::unique_ptr<Timer> timer_;
+};
+
+class SimulatedWorker final : public WorkerLoop {
+ public:
+  SimulatedWorker(Runtime& runtime, Random& random)
+      : runtime_(runtime), worker_queue_(runtime, random), parent_queue_(runtime, random) {}
+  ~SimulatedWorker() override { worker_queue_.run_callbacks(); }
+
+  void post_to_worker(Callback<> callback) override {
+    worker_queue_.post_callback(std::move(callback));
+  }
+
+  void run_on_worker(absl::FunctionRef<void()> function) override {
+    worker_queue_.run_callbacks();
+    function();
+  }
+
+  void post_to_parent(Callback<> callback) override {
+    parent_queue_.post_callback(std::move(callback));
+  }
+
+  Runtime& get_runtime() override { return runtime_; }
+
+ private:
+  Runtime& runtime_;
+  DelayedQueue worker_queue_;
+  DelayedQueue parent_queue_;
+};
+
+}  // namespace
+
+std::unique_ptr<WorkerLoop> create_simulated_worker(Runtime& runtime, Random& random) {
+  return std::make_unique<SimulatedWorker>(runtime, random);
+}
+
+}  // namespace pairstore::simulation
