@@ -107,6 +107,13 @@ Task<T> StoreProxy::run_task(std::function<Task<T>(LogStore&)> start_task) {
   co_return co_await completion;
 }
 
+template <std::invocable<LogStore&> Function>
+auto StoreProxy::call_store(Function function) const {
+  std::invoke_result_t<Function, LogStore&> result;
+  loop_.run_on_worker([&] { result = std::invoke(function, *backend_->store); });
+  return result;
+}
+
 Task<> StoreProxy::commit_root(std::string root) {
   Completion<std::monostate> completion;
   Callback<> on_commit = [this, resume = completion.make_callback()]() mutable {
@@ -177,23 +184,19 @@ uint64_t StoreProxy::get_volume_used_bytes(VolumeId volume_id) const {
   return confirmed_map_.get_mapped_blocks(volume_id) * kBlockSize;
 }
 
-StoreUsage StoreProxy::get_usage() const {
-  StoreUsage usage;
-  loop_.run_on_worker([&] { usage = backend_->store->get_usage(); });
-  return usage;
+StoreUsage StoreProxy::get_usage() const { return call_store(&LogStore::get_usage); }
+
+std::string StoreProxy::get_checkpoint_obstacle() const {
+  return call_store(&LogStore::get_checkpoint_obstacle);
 }
 
 proto::RedundancyStatus StoreProxy::get_redundancy_status() const {
-  proto::RedundancyStatus status;
-  loop_.run_on_worker(
-      [&] { status = backend_->store->get_disk_manager().get_redundancy_status(); });
-  return status;
+  return call_store(
+      [](LogStore& store) { return store.get_disk_manager().get_redundancy_status(); });
 }
 
 Status StoreProxy::fail_disk(DiskAddress disk) {
-  Status status;
-  loop_.run_on_worker([&] { status = backend_->store->get_disk_manager().fail_disk(disk); });
-  return status;
+  return call_store([disk](LogStore& store) { return store.get_disk_manager().fail_disk(disk); });
 }
 
 void StoreProxy::start_scrub() {

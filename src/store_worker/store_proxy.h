@@ -10,7 +10,7 @@ class LogStore;
 
 // A Store for a pool's event loop that runs a LogStore on the StoreWorker, so that checkpoints,
 // garbage collection and disk reads take no time from the hosts' requests. Calls keep their order.
-// get_usage() and the DiskManager block until the worker has answered.
+// The methods that only serve operators block until the worker has answered.
 class StoreProxy final : public Store, private DiskManager {
  public:
   // environment.disks is reservation. The environment's callbacks run on the pool's event loop.
@@ -37,6 +37,7 @@ class StoreProxy final : public Store, private DiskManager {
   [[nodiscard]] uint64_t get_used_bytes() const override;
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const override;
   [[nodiscard]] StoreUsage get_usage() const override;
+  [[nodiscard]] std::string get_checkpoint_obstacle() const override;
   DiskManager& get_disk_manager() override { return *this; }
 
  private:
@@ -52,6 +53,10 @@ class StoreProxy final : public Store, private DiskManager {
   // Starts a task on the worker, and returns its result.
   template <typename T>
   Task<T> run_task(std::function<Task<T>(LogStore&)> start_task);
+
+  // Returns the result of function, which is called with the store on the worker.
+  template <std::invocable<LogStore&> Function>
+  auto call_store(Function function) const;
 
   // These run on the worker.
   void create_backend(Epoch epoch);
