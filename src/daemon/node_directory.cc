@@ -2,33 +2,21 @@
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <filesystem>
 #include <fstream>
-#include <thread>
 
 #include "daemon/daemons.h"
+#include "uring/files.h"
 
 namespace pairstore {
 namespace {
 
-constexpr Duration kLockRetryInterval = std::chrono::milliseconds(5);
-
 Result<FileDescriptor> open_and_lock(const std::string& path, int open_flags, Duration timeout) {
   FileDescriptor file(open(path.c_str(), open_flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file.is_open()) return make_errno_error("open", path);
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return make_errno_error("lock", path);
-    if (std::chrono::steady_clock::now() >= deadline) {
-      return make_error(ErrorCode::kAlreadyExists,
-                        "{} is in use by another process; stop that instance of the node first",
-                        path);
-    }
-    std::this_thread::sleep_for(kLockRetryInterval);
-  }
+  if (auto locked = wait_for_file_lock(file, path, timeout); !locked) return forward_error(locked);
   return file;
 }
 

@@ -14,7 +14,7 @@
 namespace pairstore {
 namespace {
 
-constexpr Duration kLockTimeout = std::chrono::seconds(2);
+constexpr Duration kDiskLockTimeout = std::chrono::seconds(2);
 constexpr Duration kLockRetryDelay = std::chrono::milliseconds(5);
 
 FileDescriptor open_or_create(const std::string& path) {
@@ -29,21 +29,6 @@ Status sync_metadata(const FileDescriptor& file, const std::string& path) {
   const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!directory.is_open() || fsync(file.get()) != 0 || fsync(directory.get()) != 0) {
     return make_errno_error("sync", path);
-  }
-  return {};
-}
-
-// The kernel holds a killed process's lock until that process's last write has completed. Waiting
-// for the lock therefore also guarantees that no such write lands later.
-Status lock_file(const FileDescriptor& file, const std::string& path) {
-  const auto deadline = std::chrono::steady_clock::now() + kLockTimeout;
-  while (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return make_errno_error("lock", path);
-    if (std::chrono::steady_clock::now() >= deadline) {
-      return make_error(ErrorCode::kUnavailable,
-                        "{} is locked by another process; stop that process first", path);
-    }
-    std::this_thread::sleep_for(kLockRetryDelay);
   }
   return {};
 }
@@ -96,12 +81,29 @@ class FileMapping final : public MappedRegion {
 
 }  // namespace
 
+Status wait_for_file_lock(const FileDescriptor& file, const std::string& path, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return make_errno_error("lock", path);
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(ErrorCode::kUnavailable,
+                        "{} is in use by another process; stop that process first", path);
+    }
+    std::this_thread::sleep_for(kLockRetryDelay);
+  }
+  return {};
+}
+
 Result<LockedFile> open_locked_file(const std::string& path, uint64_t size_if_created) {
   FileDescriptor file = open_or_create(path);
   if (!file.is_open()) return make_errno_error("open", path);
   if (fcntl(file.get(), F_SETFL, O_DIRECT) != 0)
     return make_errno_error("enable O_DIRECT on", path);
-  if (auto status = lock_file(file, path); !status) return forward_error(status);
+  // The kernel holds a killed process's lock until that process's last write has completed. Waiting
+  // for the lock therefore also guarantees that no such write lands later.
+  if (auto status = wait_for_file_lock(file, path, kDiskLockTimeout); !status) {
+    return forward_error(status);
+  }
   const off_t size = lseek(file.get(), 0, SEEK_END);
   if (size < 0) return make_errno_error("get the size of", path);
   if (size > 0) return LockedFile{path, std::move(file), static_cast<uint64_t>(size)};

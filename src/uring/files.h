@@ -11,6 +11,9 @@ struct LockedFile {
   uint64_t size_bytes = 0;
 };
 
+// Takes an exclusive flock() on file. Fails with kUnavailable if it stays locked for timeout.
+Status wait_for_file_lock(const FileDescriptor& file, const std::string& path, Duration timeout);
+
 // Opens path for direct I/O with an exclusive lock. A missing or empty file gets size_if_created
 // bytes. Fails with kUnavailable if the file stays locked.
 Result<LockedFile> open_locked_file(const std::string& path, uint64_t size_if_created);

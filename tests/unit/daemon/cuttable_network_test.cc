@@ -3,26 +3,10 @@
 #include <gtest/gtest.h>
 
 #include "simulation/runtime/world.h"
+#include "unit/stream_peer.h"
 
 namespace pairstore {
 namespace {
-
-struct Peer final : StreamHandler {
-  void attach_stream(std::unique_ptr<Stream> new_stream) {
-    stream = std::move(new_stream);
-    stream->set_handler(*this);
-  }
-  void send_text(std::string_view text) const { stream->send(std::array{view_as_bytes(text)}); }
-  size_t handle_data(ByteSpan data) override {
-    received += view_as_text(data);
-    return data.size();
-  }
-  void handle_close(const Error& /*error*/) override { ++close_count; }
-
-  std::unique_ptr<Stream> stream;
-  std::string received;
-  int close_count = 0;
-};
 
 // The parameter says whether the cut is on the listening side or on the connecting side.
 class CuttableNetworkTest : public testing::TestWithParam<bool> {
@@ -57,8 +41,8 @@ class CuttableNetworkTest : public testing::TestWithParam<bool> {
   CuttableNetwork server_network_{world_.add_process("server")};
   CuttableNetwork client_network_{world_.add_process("client")};
   std::unique_ptr<Listener> listener_;
-  Peer server_;
-  Peer client_;
+  StreamPeer server_;
+  StreamPeer client_;
 };
 
 TEST_P(CuttableNetworkTest, KeepsStreamThatDroppedNothing) {

@@ -36,7 +36,7 @@ TEST_F(NodeDirectoryTest, RefusesJournalSharedThroughSymbolicLink) {
   std::filesystem::create_symlink(directory_ + "/journal", directory_ + "/link");
   const auto second_lock = lock_file(directory_ + "/link", 10ms);
   ASSERT_FALSE(second_lock);
-  EXPECT_EQ(second_lock.error().code, ErrorCode::kAlreadyExists);
+  EXPECT_EQ(second_lock.error().code, ErrorCode::kUnavailable);
 }
 
 TEST_F(NodeDirectoryTest, WaitsForPredecessorToReleaseLock) {

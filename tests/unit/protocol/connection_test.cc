@@ -7,7 +7,7 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-struct Peer {
+struct ConnectionPeer {
   void attach_connection(std::unique_ptr<Connection> new_connection) {
     connection = std::move(new_connection);
     install_callbacks();
@@ -59,13 +59,13 @@ class ConnectionTest : public RuntimeFixture {
     client_.attach_connection(open_connection(*runtime_, *runtime_, endpoint, Service::kAdmin));
   }
 
-  Error wait_for_close(const Peer& peer) {
+  Error wait_for_close(const ConnectionPeer& peer) {
     EXPECT_TRUE(run_until([&] { return peer.close_error.has_value(); }));
     return peer.close_error.value();
   }
 
-  Peer client_;
-  Peer server_;
+  ConnectionPeer client_;
+  ConnectionPeer server_;
   Endpoint endpoint_{{get_path("socket")}, "node", "pool", "secret"};
   std::unique_ptr<Listener> listener_ =
       listen_for_connections(*runtime_, *runtime_, endpoint_,

@@ -3,35 +3,19 @@
 #include <set>
 
 #include "simulation/runtime/world.h"
+#include "unit/stream_peer.h"
 
 namespace pairstore::simulation {
 namespace {
 
 using std::chrono_literals::operator""s;
 
-struct Peer final : StreamHandler {
-  void attach_stream(std::unique_ptr<Stream> new_stream) {
-    stream = std::move(new_stream);
-    stream->set_handler(*this);
-  }
-  void send_text(std::string_view text) const { stream->send(std::array{view_as_bytes(text)}); }
-  size_t handle_data(ByteSpan data) override {
-    received += view_as_text(data);
-    return data.size();
-  }
-  void handle_drain() override { ++drain_count; }
-  void handle_close(const Error& /*error*/) override { stream.reset(); }
-
-  std::unique_ptr<Stream> stream;
-  std::string received;
-  int drain_count = 0;
-};
-
 struct SimulatedRuntimeTest : testing::Test {
   SimulatedRuntimeTest() {
     const Address address{"server", 1};
     server_process.adopt_object(
-        server_process.listen(address, std::bind_front(&Peer::attach_stream, &server)).value());
+        server_process.listen(address, std::bind_front(&StreamPeer::attach_stream, &server))
+            .value());
     client.attach_stream(client_process.connect(address));
     world.run_for(1s);
   }
@@ -39,8 +23,8 @@ struct SimulatedRuntimeTest : testing::Test {
   World world;
   Process& client_process = world.add_process("client");
   Process& server_process = world.add_process("server");
-  Peer client;
-  Peer server;
+  StreamPeer client;
+  StreamPeer server;
 };
 
 TEST_F(SimulatedRuntimeTest, ZeroDelayTimersRunBeforeTheFlush) {
@@ -94,14 +78,14 @@ TEST_F(SimulatedRuntimeTest, BytesOfAKilledSenderArriveAfterThePartition) {
   world.get_network().restore_all_links();
   world.run_for(1s);
   EXPECT_EQ(server.received, "late");
-  EXPECT_EQ(server.stream, nullptr);
+  EXPECT_EQ(server.close_count, 1);
 }
 
 TEST_F(SimulatedRuntimeTest, AResetDropsBytesInFlight) {
   client.send_text("lost");
   ASSERT_TRUE(world.run_until([&] { return client.drain_count == 1; }));
   world.get_network().reset_connections(client_process.get_machine(), server_process.get_machine());
-  ASSERT_TRUE(world.run_until([&] { return !client.stream && !server.stream; }));
+  ASSERT_TRUE(world.run_until([&] { return client.close_error && server.close_error; }));
   EXPECT_EQ(server.received, "");
 }
 
@@ -110,10 +94,10 @@ TEST_F(SimulatedRuntimeTest, APowerLossClosesNoConnectionUntilTheReboot) {
   server_process.get_machine().power_off();
   client.send_text("request");
   world.run_for(1s);
-  EXPECT_NE(client.stream, nullptr);
+  EXPECT_EQ(client.close_count, 0);
   server_process.get_machine().power_on();
   world.run_for(1s);
-  EXPECT_EQ(client.stream, nullptr);
+  EXPECT_EQ(client.close_count, 1);
   EXPECT_NE(server_process.get_boot_id(), boot_id);
 }
 

@@ -65,7 +65,7 @@ TEST_F(FileSystemTest, DiskFileIsExclusive) {
   const auto second_file = runtime_->open_disk_file(path_, kBlockSize);
   ASSERT_FALSE(second_file);
   EXPECT_EQ(second_file.error().code, ErrorCode::kUnavailable);
-  EXPECT_THAT(second_file.error().message, HasSubstr("locked"));
+  EXPECT_THAT(second_file.error().message, HasSubstr("in use by another process"));
 }
 
 TEST_F(FileSystemTest, WriteToARemovedFileFails) {

@@ -4,7 +4,7 @@
 #include <fstream>
 #include <functional>
 
-#include "unit/uring/peer.h"
+#include "unit/stream_peer.h"
 #include "unit/uring/runtime_fixture.h"
 #include "uring/socket.h"
 
@@ -63,8 +63,8 @@ class NetworkTest : public RuntimeFixture {
 
   ReservedPort port_;
   std::unique_ptr<Listener> listener_;
-  Peer client_;
-  Peer server_;
+  StreamPeer client_;
+  StreamPeer server_;
 };
 
 TEST_F(NetworkTest, KeepsSmallAndLargeSendsInOrderUnderBackpressure) {
@@ -137,7 +137,7 @@ TEST_F(NetworkTest, BusyStreamDoesNotStarveTimers) {
 TEST_F(NetworkTest, ReportsFailedConnectFromTheEventLoop) {
   for (const Address& address :
        {port_.address, Address{get_path("missing")}, Address{get_path(std::string(200, 'x'))}}) {
-    Peer peer;
+    StreamPeer peer;
     peer.attach_stream(runtime_->connect(address));
     EXPECT_FALSE(peer.close_error);
     ASSERT_TRUE(run_until([&] { return peer.close_error.has_value(); }));

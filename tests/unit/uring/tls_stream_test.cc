@@ -1,6 +1,6 @@
 #include "config/private_file.h"
 #include "tls/certificates.h"
-#include "unit/uring/peer.h"
+#include "unit/stream_peer.h"
 #include "unit/uring/runtime_fixture.h"
 
 namespace pairstore {
@@ -22,7 +22,8 @@ class TlsStreamTest : public RuntimeFixture {
     const CertifiedKey node = issue_certificate(authority_, {"node"}, certificate_lifetime).value();
     EXPECT_TRUE(write_private_file(get_path("node.crt"), node.encode_certificate()));
     EXPECT_TRUE(write_private_file(get_path("node.key"), node.encode_key()));
-    auto listener = runtime_->listen(address_, std::bind_front(&Peer::attach_stream, &server_));
+    auto listener =
+        runtime_->listen(address_, std::bind_front(&StreamPeer::attach_stream, &server_));
     if (!listener) return forward_error(listener);
     listener_ = std::move(*listener);
     return {};
@@ -38,7 +39,7 @@ class TlsStreamTest : public RuntimeFixture {
   }
 
   std::string get_connect_failure(const Address& address) {
-    Peer client;
+    StreamPeer client;
     client.attach_stream(runtime_->connect(address));
     client.send_text("confidential");
     EXPECT_TRUE(run_until([&] { return client.close_error.has_value(); }));
@@ -49,8 +50,8 @@ class TlsStreamTest : public RuntimeFixture {
   CertifiedKey authority_ = create_authority();
   Address address_ = make_address("node", authority_);
   std::unique_ptr<Listener> listener_;
-  Peer client_;
-  Peer server_;
+  StreamPeer client_;
+  StreamPeer server_;
 };
 
 TEST_F(TlsStreamTest, KeepsSendsOfAnySizeInOrderUnderBackpressure) {

@@ -5,7 +5,7 @@
 namespace pairstore {
 
 // One end of a stream, which records its events.
-struct Peer final : StreamHandler {
+struct StreamPeer final : StreamHandler {
   void attach_stream(std::unique_ptr<Stream> new_stream) {
     stream = std::move(new_stream);
     stream->set_handler(*this);
@@ -18,12 +18,16 @@ struct Peer final : StreamHandler {
     return consumed_size;
   }
   void handle_drain() override { ++drain_count; }
-  void handle_close(const Error& error) override { close_error = error; }
+  void handle_close(const Error& error) override {
+    close_error = error;
+    ++close_count;
+  }
 
   std::unique_ptr<Stream> stream;
   std::function<size_t(size_t)> on_data;  // Maps the available size to the size to consume.
   std::string received;
   int drain_count = 0;
+  int close_count = 0;
   std::optional<Error> close_error;
 };
 
