@@ -1,6 +1,6 @@
 #include "api/api_client.h"
 
-#include "api/http_transport.h"
+#include "api/http_client.h"
 #include "config/tls_config.h"
 #include "config/units.h"
 

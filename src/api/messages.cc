@@ -1,6 +1,7 @@
 #include "api/messages.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 
 #include <algorithm>
 
@@ -67,6 +68,20 @@ std::string encode_path_segment(std::string_view text) {
     }
   }
   return path;
+}
+
+std::string decode_url_component(const std::string& component) {
+  std::string text;
+  for (size_t index = 0; index < component.size(); ++index) {
+    const std::string digits = component.substr(index + 1, 2);
+    if (component[index] == '%' && std::ranges::count_if(digits, absl::ascii_isxdigit) == 2) {
+      text += absl::HexStringToBytes(digits);
+      index += digits.size();
+    } else {
+      text += component[index];
+    }
+  }
+  return text;
 }
 
 std::string make_resource_path(std::string_view collection, std::string_view name,

@@ -41,6 +41,7 @@ ApiResponse make_error_response(const Error& error);
 Result<Json> parse_response(const ApiResponse& response);
 
 std::string encode_path_segment(std::string_view text);
+std::string decode_url_component(const std::string& component);
 // Returns /v1/COLLECTION/NAME followed by suffix, with name percent-encoded.
 std::string make_resource_path(std::string_view collection, std::string_view name,
                                std::string_view suffix = "");

@@ -1,6 +1,6 @@
 #include <absl/strings/escaping.h>
 
-#include "api/http_transport.h"
+#include "api/http_client.h"
 #include "api/messages.h"
 #include "catalog/key_value_store.h"
 #include "config/tls_config.h"

@@ -63,6 +63,8 @@ class Stream {
   virtual void send(std::span<const ByteSpan> parts) = 0;
   [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
   virtual void set_reading_paused(bool is_paused) = 0;
+  // The IP address of the other end, or an empty string if it is unknown.
+  [[nodiscard]] virtual std::string get_peer_host() const { return {}; }
 };
 
 // Destroying a Listener stops accepting.

@@ -1,23 +1,23 @@
 #include "manager/api_server.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 
-#include "api/http_transport.h"
+#include "api/credentials.h"
 #include "config/units.h"
 #include "manager/route.h"
 
 namespace pairstore {
 namespace {
 
-using HandlerResponse = httplib::Server::HandlerResponse;
-
 constexpr size_t kThreadCount = 128;
+constexpr size_t kMaxConnectionCount = 4096;
 constexpr size_t kMaxBodySize = 64 * kKiB;
 // Bounds the recursion of code that copies or prints a body.
 constexpr ptrdiff_t kMaxBodyContainerCount = 64;
 constexpr size_t kMaxRequestIdLength = 128;
 constexpr size_t kMaxAuditedTextLength = 512;
-constexpr Duration kSocketTimeout = std::chrono::seconds(5);
+constexpr Duration kTransferTimeout = std::chrono::seconds(10);
 constexpr int kUnauthorizedStatus = 401;
 // The console may load only its own files, and cannot turn a string into markup or code.
 constexpr const char* kContentSecurityPolicy =
@@ -25,49 +25,55 @@ constexpr const char* kContentSecurityPolicy =
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
     "require-trusted-types-for 'script'; trusted-types 'none'";
 
-std::string get_encoded_path(const httplib::Request& message) {
-  return message.target.substr(0, message.target.find('?'));
+std::map<std::string, std::string> parse_query(std::string query) {
+  std::ranges::replace(query, '+', ' ');
+  std::map<std::string, std::string> parameters;
+  for (const auto parameter : absl::StrSplit(query, '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> parts =
+        absl::StrSplit(parameter, absl::MaxSplits('=', 1));
+    parameters.emplace(decode_url_component(parts.first), decode_url_component(parts.second));
+  }
+  return parameters;
 }
 
-void write_response(const ApiResponse& response, httplib::Response& message) {
-  message.status = response.status;
-  message.set_content(response.body, response.content_type);
-  message.set_header("Cache-Control", "no-store");
-  message.set_header("Content-Security-Policy", kContentSecurityPolicy);
-  message.set_header("X-Content-Type-Options", "nosniff");
-  if (response.status == kUnauthorizedStatus) message.set_header("WWW-Authenticate", "Bearer");
-}
-
-// Otherwise the library answers a browser with Brotli at its highest quality, which takes 5 s for a
-// list of 9,000 volumes. It has no option for this, but its own Request object is not const.
-void disable_compression(const httplib::Request& message) {
-  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast)
-  const_cast<httplib::Request&>(message).headers.erase("Accept-Encoding");
+HttpResponse make_http_response(ApiResponse response) {
+  HttpResponse message{.status = response.status,
+                       .headers = {{"Cache-Control", "no-store"},
+                                   {"Content-Security-Policy", kContentSecurityPolicy},
+                                   {"Content-Type", response.content_type},
+                                   {"X-Content-Type-Options", "nosniff"}},
+                       .body = std::move(response.body)};
+  if (message.status == kUnauthorizedStatus) message.headers["WWW-Authenticate"] = "Bearer";
+  return message;
 }
 
 // One request, from its headers to its audit record.
 class Exchange {
  public:
-  Exchange(Manager& manager, const httplib::Request& message)
+  Exchange(Manager& manager, const HttpRequest& message)
       : manager_(manager),
         message_(message),
         request_{.method = message.method,
-                 .path = get_encoded_path(message),
-                 .parameters = {message.params.begin(), message.params.end()}} {}
+                 .path = message.path,
+                 .parameters = parse_query(message.query)} {}
 
   ApiResponse compute_response() try {
+    if (message_.error) {
+      ApiResponse refusal =
+          make_error_response({ErrorCode::kInvalidArgument, message_.error->message});
+      refusal.status = message_.error->status;
+      return refusal;
+    }
     const Result<ApiResponse> response = dispatch_request();
     return response ? *response : make_error_response(response.error());
   } catch (const std::exception& error) {  // For example, a stored record is malformed.
     return make_error_response({ErrorCode::kIoError, error.what()});
   }
 
-  void send_response(const ApiResponse& response, const AuditLog& audit_log,
-                     httplib::Response& reply) const {
-    write_response(response, reply);
+  void append_audit_record(const ApiResponse& response, const AuditLog& audit_log) const {
     const bool is_error = response.status >= 400;
     if (request_.method == "GET" && !is_error) return;
-    Json record{{"client", message_.remote_addr},
+    Json record{{"client", message_.client_host},
                 {"principal", principal_.name},
                 {"role", format_role(principal_.role)},
                 {"method", request_.method.substr(0, kMaxAuditedTextLength)},
@@ -96,7 +102,7 @@ class Exchange {
 
   Status authenticate_client() {
     constexpr const char* kScheme = "Bearer ";
-    const std::string header = message_.get_header_value("Authorization");
+    const std::string header = message_.get_header("Authorization");
     if (!absl::StartsWithIgnoreCase(header, kScheme)) return {};
     const Result<ApiPrincipal> principal =
         authenticate_token(manager_, header.substr(std::strlen(kScheme)));
@@ -122,12 +128,12 @@ class Exchange {
   }
 
   Status parse_request() {
-    if (message_.has_header(kTimeoutHeader)) {
-      const Result<Duration> timeout = parse_duration(message_.get_header_value(kTimeoutHeader));
+    if (const std::string text = message_.get_header(kTimeoutHeader); !text.empty()) {
+      const Result<Duration> timeout = parse_duration(text);
       if (!timeout) return forward_error(timeout);
       request_.timeout = std::min(*timeout, kMaxApiTimeout);
     }
-    const std::string key = message_.get_header_value(kRequestIdHeader);
+    const std::string key = message_.get_header(kRequestIdHeader);
     if (key.size() > kMaxRequestIdLength) {
       return make_error(ErrorCode::kInvalidArgument, "{} has {} characters; the limit is {}",
                         kRequestIdHeader, key.size(), kMaxRequestIdLength);
@@ -150,7 +156,7 @@ class Exchange {
   }
 
   Manager& manager_;
-  const httplib::Request& message_;
+  const HttpRequest& message_;
   ApiRequest request_;
   ApiPrincipal principal_;
 };
@@ -160,17 +166,15 @@ class Exchange {
 ApiServer::ApiServer(Manager& manager, AuditLog audit_log)
     : manager_(manager), audit_log_(std::move(audit_log)) {}
 
-ApiServer::~ApiServer() = default;
-
 Status ApiServer::start_listening(const Address& address) {
-  auto server = create_http_server(address);
+  auto server = start_http_server(
+      address, {.thread_count = kThreadCount,
+                .max_connection_count = kMaxConnectionCount,
+                .max_body_size = kMaxBodySize,
+                .transfer_timeout = kTransferTimeout,
+                .handle_request = std::bind_front(&ApiServer::handle_request, this)});
   if (!server) return forward_error(server);
   server_ = std::move(*server);
-  server_->set_payload_max_length(kMaxBodySize);
-  install_handlers();
-  auto thread = start_http_server(*server_, address, kThreadCount, kSocketTimeout);
-  if (!thread) return forward_error(thread);
-  accept_thread_ = std::move(*thread);
   return {};
 }
 
@@ -181,43 +185,12 @@ void ApiServer::add_metrics(MetricSet& metrics) const {
   }
 }
 
-void ApiServer::install_handlers() {
-  server_->set_logger([this](const httplib::Request&, const httplib::Response& reply) {
-    ++response_counts_.at(reply.status / 100);
-  });
-  const auto handle_request = [this](const httplib::Request& message, httplib::Response& reply) {
-    disable_compression(message);
-    Exchange exchange(manager_, message);
-    exchange.send_response(exchange.compute_response(), audit_log_, reply);
-  };
-  // Runs before the body is read. The library does not bound a chunked or compressed body, and
-  // without Content-Length it would wait for the end of the connection.
-  server_->set_pre_routing_handler([=](const httplib::Request& message, httplib::Response& reply) {
-    if (message.has_header("Transfer-Encoding") || message.has_header("Content-Encoding")) {
-      reply.status = 411;
-    } else if (message.method == "GET" || !message.has_header("Content-Length")) {
-      handle_request(message, reply);
-    } else {
-      return HandlerResponse::Unhandled;
-    }
-    return HandlerResponse::Handled;
-  });
-  const httplib::Server::Handler handler = handle_request;
-  server_->Post(".*", handler).Put(".*", handler).Patch(".*", handler).Delete(".*", handler);
-
-  const httplib::Server::HandlerWithResponse explain_error = [this](const httplib::Request& message,
-                                                                    httplib::Response& reply) {
-    if (!reply.body.empty()) return HandlerResponse::Unhandled;
-    ApiResponse response = make_error_response(
-        {ErrorCode::kInvalidArgument,
-         fmt::format("malformed HTTP request; a body needs a Content-Length of at most {} and "
-                     "no encoding",
-                     kMaxBodySize)});
-    response.status = reply.status;
-    Exchange(manager_, message).send_response(response, audit_log_, reply);
-    return HandlerResponse::Handled;
-  };
-  server_->set_error_handler(explain_error);
+HttpResponse ApiServer::handle_request(const HttpRequest& message) {
+  Exchange exchange(manager_, message);
+  ApiResponse response = exchange.compute_response();
+  exchange.append_audit_record(response, audit_log_);
+  ++response_counts_.at(response.status / 100);
+  return make_http_response(std::move(response));
 }
 
 }  // namespace pairstore

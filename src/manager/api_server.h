@@ -1,14 +1,9 @@
 #pragma once
 
-#include <thread>
-
 #include "audit/audit_log.h"
+#include "http/http_server.h"
 #include "manager/manager.h"
 #include "metrics/metric_set.h"
-
-namespace httplib {
-class Server;
-}
 
 namespace pairstore {
 
@@ -17,20 +12,18 @@ namespace pairstore {
 class ApiServer {
  public:
   ApiServer(Manager& manager, AuditLog audit_log);
-  ~ApiServer();
 
   Status start_listening(const Address& address);
   // Thread-safe.
   void add_metrics(MetricSet& metrics) const;
 
  private:
-  void install_handlers();
+  HttpResponse handle_request(const HttpRequest& message);
 
   Manager& manager_;
   AuditLog audit_log_;
   std::array<std::atomic<uint64_t>, 6> response_counts_{};  // By the first digit of the status.
-  std::unique_ptr<httplib::Server> server_;
-  std::jthread accept_thread_;
+  std::unique_ptr<HttpServer> server_;
 };
 
 }  // namespace pairstore

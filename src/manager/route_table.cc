@@ -1,4 +1,3 @@
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 
 #include "manager/route.h"
@@ -47,20 +46,6 @@ const std::vector<Route>& get_routes() {
   return routes;
 }
 
-std::string decode_segment(const std::string& segment) {
-  std::string text;
-  for (size_t index = 0; index < segment.size(); ++index) {
-    const std::string digits = segment.substr(index + 1, 2);
-    if (segment[index] == '%' && std::ranges::count_if(digits, absl::ascii_isxdigit) == 2) {
-      text += absl::HexStringToBytes(digits);
-      index += digits.size();
-    } else {
-      text += segment[index];
-    }
-  }
-  return text;
-}
-
 bool match_path(const std::string& pattern, ApiRequest& request) {
   const std::vector<std::string> expected = absl::StrSplit(pattern, '/');
   const std::vector<std::string> actual = absl::StrSplit(request.path, '/');
@@ -70,7 +55,8 @@ bool match_path(const std::string& pattern, ApiRequest& request) {
   if (!std::ranges::equal(expected, actual, matches)) return false;
   for (size_t index = 0; index < expected.size(); ++index) {
     if (const std::string& variable = expected[index]; variable.starts_with('{')) {
-      request.parameters[variable.substr(1, variable.size() - 2)] = decode_segment(actual[index]);
+      request.parameters[variable.substr(1, variable.size() - 2)] =
+          decode_url_component(actual[index]);
     }
   }
   return true;

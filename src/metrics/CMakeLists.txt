@@ -1,2 +1,2 @@
-pairstore_add_library(metrics pairstore_api pairstore_shelf pairstore_store pairstore_uring
+pairstore_add_library(metrics pairstore_http pairstore_shelf pairstore_store pairstore_uring
                       PkgConfig::prometheus)

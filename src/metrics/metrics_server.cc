@@ -1,15 +1,17 @@
 #include "metrics/metrics_server.h"
 
+#include <algorithm>
 #include <future>
 #include <mutex>
 
-#include "api/http_transport.h"
+#include "http/http_server.h"
 
 namespace pairstore {
 namespace {
 
 constexpr size_t kThreadCount = 4;
-constexpr Duration kSocketTimeout = std::chrono::seconds(1);
+constexpr size_t kMaxConnectionCount = 128;
+constexpr Duration kTransferTimeout = std::chrono::seconds(10);
 constexpr Duration kSnapshotTimeout = std::chrono::seconds(1);
 // Bounds the work that any rate of requests causes on an event loop.
 constexpr Duration kMinSnapshotInterval = std::chrono::milliseconds(100);
@@ -21,35 +23,32 @@ class HttpMetricsServer final : public MetricsServer {
       : sources_(std::move(sources)), futures_(sources_.size()) {}
 
   Status start_listening(const Address& address) {
-    // This handler runs before a body is read, so no request makes the server buffer one.
-    server_.set_pre_routing_handler([this](const auto& request, httplib::Response& response) {
-      handle_request(request, response);
-      return httplib::Server::HandlerResponse::Handled;
-    });
-    auto thread = start_http_server(server_, address, kThreadCount, kSocketTimeout);
-    if (!thread) return forward_error(thread);
-    accept_thread_ = std::move(*thread);
+    auto server = start_http_server(
+        address, {.thread_count = kThreadCount,
+                  .max_connection_count = kMaxConnectionCount,
+                  .transfer_timeout = kTransferTimeout,
+                  .handle_request = std::bind_front(&HttpMetricsServer::handle_request, this)});
+    if (!server) return forward_error(server);
+    server_ = std::move(*server);
     return {};
   }
 
  private:
   using Future = std::shared_future<MetricSnapshot>;
 
-  void handle_request(const httplib::Request& request, httplib::Response& response) {
-    const auto respond = [&response](int status, const std::string& body) {
-      response.status = status;
-      response.set_content(body, kContentType);
+  HttpResponse handle_request(const HttpRequest& request) {
+    const auto make_response = [](int status, std::string body) {
+      return HttpResponse{status, {{"Content-Type", kContentType}}, std::move(body)};
     };
+    if (request.error) return make_response(request.error->status, request.error->message + "\n");
     const bool is_read = request.method == "GET" || request.method == "HEAD";
     if (!is_read || (request.path != "/metrics" && request.path != "/health")) {
-      respond(404, "this address serves only GET /metrics and GET /health\n");
-    } else if (request.path == "/metrics") {
-      respond(200, format_metrics(collect_snapshots()));
-    } else if (std::ranges::none_of(collect_snapshots(), std::logical_not())) {
-      respond(200, "ok\n");
-    } else {
-      respond(503, "an event loop is unresponsive\n");
+      return make_response(404, "this address serves only GET /metrics and GET /health\n");
     }
+    const std::vector<MetricSnapshot> snapshots = collect_snapshots();
+    if (request.path == "/metrics") return make_response(200, format_metrics(snapshots));
+    if (std::ranges::none_of(snapshots, std::logical_not())) return make_response(200, "ok\n");
+    return make_response(503, "an event loop is unresponsive\n");
   }
 
   std::string format_metrics(const std::vector<MetricSnapshot>& snapshots) const {
@@ -93,8 +92,7 @@ class HttpMetricsServer final : public MetricsServer {
   std::mutex mutex_;  // Guards futures_ and next_request_time_.
   std::vector<Future> futures_;
   TimePoint next_request_time_;
-  httplib::Server server_;
-  std::jthread accept_thread_;
+  std::unique_ptr<HttpServer> server_;
 };
 
 }  // namespace

@@ -42,6 +42,12 @@ bool is_connected_to_itself(const FileDescriptor& socket) {
 
 }  // namespace
 
+std::string SocketAddress::format_host() const {
+  std::array<char, NI_MAXHOST> host{};
+  getnameinfo(get(), size, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+  return host.data();
+}
+
 Result<SocketAddresses> resolve_address(const Address& address, NameLookup name_lookup) {
   if (address.port == 0) return make_unix_address(address.host);
   const addrinfo hints{.ai_flags = name_lookup == NameLookup::kDisabled ? AI_NUMERICHOST : 0,
@@ -60,6 +66,13 @@ Result<SocketAddresses> resolve_address(const Address& address, NameLookup name_
   }
   freeaddrinfo(entries);
   return addresses;
+}
+
+Result<Address> resolve_host_name(Address address) {
+  const Result<SocketAddresses> candidates = resolve_address(address, NameLookup::kBlocking);
+  if (!candidates) return forward_error(candidates);
+  address.host = candidates->front().format_host();
+  return address;
 }
 
 Result<FileDescriptor> create_socket(const SocketAddress& address) {

@@ -79,6 +79,11 @@ class SocketStream final : public Stream, private EventSource {
 
   [[nodiscard]] size_t get_queued_bytes() const override { return output_.get_size(); }
 
+  [[nodiscard]] std::string get_peer_host() const override {
+    SocketAddress peer;
+    return getpeername(socket_.get(), peer.get(), &peer.size) == 0 ? peer.format_host() : "";
+  }
+
   void set_reading_paused(bool is_paused) override {
     if (std::exchange(is_paused_, is_paused) == is_paused || state_ != State::kConnected) return;
     if (!is_paused && input_->get_size() > 0) schedule_notification();

@@ -56,6 +56,10 @@ class TlsStream final : public Stream, private StreamHandler {
     return transport_ ? output_.get_size() + transport_->get_queued_bytes() : 0;
   }
 
+  [[nodiscard]] std::string get_peer_host() const override {
+    return transport_ ? transport_->get_peer_host() : "";
+  }
+
   void set_reading_paused(bool is_paused) override {
     if (std::exchange(is_paused_, is_paused) == is_paused || !transport_) return;
     if (!is_paused && input_->get_size() > 0) {

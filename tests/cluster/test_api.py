@@ -99,6 +99,7 @@ def test_malformed_requests_are_refused_with_the_cause(cluster):
         (valid, {"Request-Timeout": "soon"}, 400, "soon"),
         (valid, {"Idempotency-Key": "k" * 200}, 400, "128"),
         (b" " * 70000, {}, 413, "65536"),
+        (valid, {"Cookie": "c" * 20000}, 431, "16384"),
         (None, {"Content-Encoding": "gzip"}, 411, "encoding"),
     ]:
         error = api.send_request("POST", "/v1/volumes", body, status, headers)
@@ -134,6 +135,7 @@ def test_tokens_are_revocable_audited_and_never_stored(cluster):
     assert [(record["principal"], record["status"]) for record in records] == [
         ("deploy", 200), ("deploy", 404), ("(cluster secret)", 200), ("", 401)]
     assert records[0]["body"]["name"] == "db"
+    assert records[0]["client"] == "127.0.0.1"
     secrets = [token.partition("~")[2].encode(), ApiClient(cluster).token.encode()]
     for pattern in ("log/*", "manager/*.log", "etcd/member/wal/*.wal"):
         for path in cluster.directory.glob(pattern):

@@ -1,1 +1,1 @@
-pairstore_add_test(monitoring pairstore_controller pairstore_metrics)
+pairstore_add_test(monitoring pairstore_api pairstore_controller pairstore_metrics)

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "api/http_transport.h"
+#include "api/http_client.h"
 #include "metrics/metrics_server.h"
 #include "protocol/latency_buckets.h"
 
