@@ -18,7 +18,7 @@ struct ClusterArguments {
 
 }  // namespace
 
-std::function<LocalClusterOptions()> add_cluster_options(Command& command) {
+std::function<GeneratorOptions()> add_cluster_options(Command& command) {
   const auto arguments = std::make_shared<ClusterArguments>();
   const Option pools = command
                            .add_option("--pools-per-controller", arguments->pools_per_controller,
@@ -38,7 +38,7 @@ std::function<LocalClusterOptions()> add_cluster_options(Command& command) {
   };
   command.add_repeated_option("--set", "KEY=VALUE", add_assignment, "Change a setting; repeatable");
   return [=] {
-    LocalClusterOptions options{.assignments = arguments->assignments};
+    GeneratorOptions options{.assignments = arguments->assignments};
     if (pools.is_given()) options.pools_per_controller = arguments->pools_per_controller;
     if (pool_size.is_given()) options.pool_size_bytes = arguments->pool_size_bytes;
     if (journal_size.is_given()) options.journal_size_bytes = arguments->journal_size_bytes;

@@ -41,6 +41,12 @@ Result<T> parse_number(std::string_view text) {
                     std::is_integral_v<T> ? "non-negative integer" : "number");
 }
 
+Result<Duration> parse_positive_duration(std::string_view text) {
+  const Result<Duration> duration = parse_duration(text);
+  if (duration != Duration::zero()) return duration;
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is zero; use a positive duration", text);
+}
+
 void add_config_option(CLI::App& app, std::string& config_path) {
   app.add_option("--config", config_path, "Cluster file (default: $PAIRSTORE_CONFIG)")
       ->type_name("FILE");
@@ -161,7 +167,7 @@ Option Command::add_size_option(const std::string& name, uint64_t& size_bytes,
 
 Option Command::add_duration_option(const std::string& name, Duration& duration,
                                     const std::string& description) {
-  return Option(*add_parsed_option(*app_, name, duration, parse_duration, description)
+  return Option(*add_parsed_option(*app_, name, duration, parse_positive_duration, description)
                      ->type_name("DURATION")
                      ->default_str(format_duration(duration)));
 }

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <nlohmann/json.hpp>
@@ -5,9 +6,11 @@
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "cli/output.h"
-#include "dev/local_cluster.h"
-#include "dev/machines.h"
-#include "uring/uring_runtime.h"
+#include "config/units.h"
+#include "deployment/cluster_files.h"
+#include "deployment/config_generator.h"
+#include "deployment/failure_domains.h"
+#include "deployment/node_list.h"
 
 namespace pairstore {
 namespace {
@@ -22,9 +25,18 @@ struct GenerateArguments {
   bool allows_shared_machines = false;
 };
 
+Status append_machines(const std::string& text, std::vector<std::string>& hosts) {
+  for (const auto item : absl::StrSplit(text, ',')) {
+    const Result<std::string> host = parse_host(std::string(absl::StripAsciiWhitespace(item)));
+    if (!host) return forward_error(host);
+    hosts.push_back(*host);
+  }
+  return {};
+}
+
 Status parse_pair_machines(const std::string& text, std::vector<PairMachines>& pairs) {
-  const std::vector<std::string> hosts =
-      absl::StrSplit(text, absl::ByAnyChar(", "), absl::SkipEmpty());
+  std::vector<std::string> hosts;
+  if (Status parsed = append_machines(text, hosts); !parsed) return parsed;
   if (hosts.size() != kControllerCount + kShelfCount) {
     return make_error(ErrorCode::kInvalidArgument,
                       "'{}' names {} machines; give those of 2 controllers and 3 shelves", text,
@@ -34,12 +46,12 @@ Status parse_pair_machines(const std::string& text, std::vector<PairMachines>& p
   return {};
 }
 
-Status generate_config(const GenerateArguments& arguments, LocalClusterOptions options) {
+Status generate_config(const GenerateArguments& arguments, GeneratorOptions options) {
   options.pair_count = arguments.pairs.size();
   options.pair_machines = arguments.pairs;
   options.manager_machines = arguments.managers;
   options.data_directory = arguments.data_directory;
-  const auto config = create_local_config(
+  const auto config = generate_cluster_config(
       std::filesystem::weakly_canonical(std::filesystem::absolute(arguments.directory)), options);
   if (!config) return forward_error(config);
   if (std::filesystem::exists(config->path)) {
@@ -47,9 +59,7 @@ Status generate_config(const GenerateArguments& arguments, LocalClusterOptions o
                       config->path);
   }
   Status status = arguments.allows_shared_machines ? Status() : check_failure_domains(*config);
-  const auto runtime = UringRuntime::create();
-  if (!runtime) return forward_error(runtime);
-  if (status) status = write_new_cluster_files(*config, **runtime);
+  if (status) status = write_new_cluster_files(*config);
   if (status) fmt::print("{}\n", config->path);
   return status;
 }
@@ -69,9 +79,8 @@ void add_generate_command(Command& parent) {
   command
       .add_repeated_option(
           "--manager", "MACHINE",
-          [arguments](const std::string& host) {
-            arguments->managers.push_back(host);
-            return Status();
+          [arguments](const std::string& text) {
+            return append_machines(text, arguments->managers);
           },
           "Machine of a manager and an etcd member; give 3 or 5")
       .set_required();
@@ -100,11 +109,14 @@ void add_nodes_command(Command& parent) {
   const auto is_json = std::make_shared<bool>();
   command.add_json_flag(*is_json);
   command.set_cluster_action([is_json](const ClusterConfig& config) {
-    Table table{{"MACHINE", "ROLE", "NODE"}};
+    Table table{{"MACHINE", "ROLE", "NODE", "SYSTEMD UNIT"}};
     Json nodes = Json::array();
-    for (const LocalNode& node : list_nodes(config)) {
-      table.push_back({node.machine, std::string(node.role), node.name});
-      nodes.push_back({{"machine", node.machine}, {"role", node.role}, {"name", node.name}});
+    for (const ClusterNode& node : list_nodes(config)) {
+      table.push_back({node.machine, std::string(node.role), node.name, node.systemd_unit});
+      nodes.push_back({{"machine", node.machine},
+                       {"role", node.role},
+                       {"name", node.name},
+                       {"unit", node.systemd_unit}});
     }
     *is_json ? print_json({{"nodes", nodes}}) : print_table(table);
     return Status();

@@ -1,6 +1,6 @@
 #include "cli/commands.h"
 #include "daemon/daemons.h"
-#include "dev/local_cluster.h"
+#include "deployment/etcd_member.h"
 #include "manager/manager_daemon.h"
 
 namespace pairstore {
@@ -22,24 +22,6 @@ void add_daemon_command(Command& root, const std::string& name, const std::strin
   });
 }
 
-Status run_etcd(const ClusterConfig& config, const std::string& node_name) {
-  for (const LocalNode& node : list_nodes(config)) {
-    if (node.role != kEtcdRole || node.name != node_name) continue;
-    std::filesystem::create_directories(node.directory.parent_path());
-    ProcessCommand command{
-        .executable = "/usr/bin/env",
-        .arguments = {"env", "etcd", "--name", node.name, "--data-dir", node.directory}};
-    std::ranges::copy(node.etcd_options, std::back_inserter(command.arguments));
-    for (char** entry = environ; *entry != nullptr; ++entry) {
-      command.environment.emplace_back(*entry);
-    }
-    return replace_process(std::move(command));
-  }
-  return make_error(ErrorCode::kNotFound,
-                    "the cluster file has no etcd member '{}'; see `pairstore config nodes`",
-                    node_name);
-}
-
 }  // namespace
 
 void add_daemon_commands(Command& root) {
@@ -52,7 +34,7 @@ void add_daemon_commands(Command& root) {
   const auto node_name = std::make_shared<std::string>();
   etcd.add_option("NODE", *node_name, "Node name").set_required();
   etcd.set_cluster_action(
-      [node_name](const ClusterConfig& config) { return run_etcd(config, *node_name); });
+      [node_name](const ClusterConfig& config) { return run_etcd_member(config, *node_name); });
 }
 
 }  // namespace pairstore

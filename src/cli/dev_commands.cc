@@ -20,7 +20,7 @@ struct DevArguments {
   [[nodiscard]] LocalCluster get_cluster() const { return LocalCluster(directory); }
 };
 
-using SharedArguments = std::shared_ptr<DevArguments>;
+using SharedDevArguments = std::shared_ptr<DevArguments>;
 
 Command add_dev_command(Command& dev, DevArguments& arguments, const std::string& name,
                         const std::string& description) {
@@ -29,14 +29,14 @@ Command add_dev_command(Command& dev, DevArguments& arguments, const std::string
   return command;
 }
 
-void add_up_command(Command& dev, const SharedArguments& arguments) {
+void add_up_command(Command& dev, const SharedDevArguments& arguments) {
   Command up = add_dev_command(dev, *arguments, "up", "Create or restart the cluster");
   const Option pairs = up.add_option("--pairs", arguments->pair_count, "Controller pairs")
                            .set_range(1, kMaxLocalPairs);
   const auto get_options = add_cluster_options(up);
   up.add_duration_option("--timeout", arguments->timeout, "How long to wait for the pools");
   up.set_action([=] {
-    LocalClusterOptions options = get_options();
+    GeneratorOptions options = get_options();
     if (pairs.is_given()) options.pair_count = arguments->pair_count;
     Status started = arguments->get_cluster().start_cluster(options, arguments->timeout);
     if (started) {
@@ -47,7 +47,7 @@ void add_up_command(Command& dev, const SharedArguments& arguments) {
   });
 }
 
-void add_node_commands(Command& dev, const SharedArguments& arguments) {
+void add_node_commands(Command& dev, const SharedDevArguments& arguments) {
   const auto add_node_command = [&](const std::string& name, const std::string& description) {
     Command command = add_dev_command(dev, *arguments, name, description);
     command.add_option("NODE", arguments->node_names, "Node names").set_required();
@@ -74,7 +74,7 @@ void add_node_commands(Command& dev, const SharedArguments& arguments) {
   });
 }
 
-void add_link_command(Command& dev, const SharedArguments& arguments, const std::string& name,
+void add_link_command(Command& dev, const SharedDevArguments& arguments, const std::string& name,
                       const std::string& description, bool is_cut) {
   Command command = add_dev_command(dev, *arguments, name, description);
   command.add_option("PAIR", arguments->pair_name, "Pair name, such as pair0").set_required();

@@ -13,10 +13,10 @@ struct FailoverArguments {
   MoveOptions options{.report_progress = print_notice};
 };
 
-using SharedArguments = std::shared_ptr<FailoverArguments>;
+using SharedFailoverArguments = std::shared_ptr<FailoverArguments>;
 using MoveFunction = Task<MoveResults> (*)(Runtime&, ControllerLocator, MoveOptions);
 
-Task<Status> run_move(SharedArguments arguments, MoveFunction move_pools, Runtime& runtime,
+Task<Status> run_move(SharedFailoverArguments arguments, MoveFunction move_pools, Runtime& runtime,
                       const ClusterConfig& config) {
   const Result<ControllerLocator> controller = find_controller(config, arguments->controller_name);
   if (!controller) co_return forward_error(controller);
@@ -33,7 +33,7 @@ Task<Status> run_move(SharedArguments arguments, MoveFunction move_pools, Runtim
   co_return combine_errors(errors);
 }
 
-Task<Status> run_test_alert(SharedArguments arguments, Runtime& runtime,
+Task<Status> run_test_alert(SharedFailoverArguments arguments, Runtime& runtime,
                             const ClusterConfig& config) {
   const Result<ControllerLocator> controller = find_controller(config, arguments->controller_name);
   if (!controller) co_return forward_error(controller);

@@ -11,7 +11,7 @@
 namespace pairstore {
 namespace {
 
-constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kMovePollInterval = std::chrono::milliseconds(50);
 constexpr int kPollsPerNotice = 40;
 
 struct MoveArguments {
@@ -60,7 +60,7 @@ Result<Json> wait_for_move(const ApiCaller& api, Result<Json> move) {
     if (poll_count % kPollsPerNotice == 0) {
       print_notice(fmt::format("moving {}: {}", names, format_progress(*move)));
     }
-    std::this_thread::sleep_for(kPollInterval);
+    std::this_thread::sleep_for(kMovePollInterval);
     move = api.send_request("GET", make_resource_path("moves", move->at("id").get<std::string>()));
     if (!move) move.error().message += "; the move is not cancelled, see `pairstore move list`";
   }

@@ -12,7 +12,7 @@ struct PairArguments {
   bool is_json = false;
 };
 
-using SharedArguments = std::shared_ptr<PairArguments>;
+using SharedPairArguments = std::shared_ptr<PairArguments>;
 
 void print_pair_table(const Json& listing) {
   Table table{{"PAIR", "STATE", "VOLUMES"}};
@@ -22,16 +22,16 @@ void print_pair_table(const Json& listing) {
   print_table(table);
 }
 
-Status request_pair_table(const SharedArguments& arguments, const char* method, const char* path,
-                          const ApiCaller& api) {
+Status request_pair_table(const SharedPairArguments& arguments, const char* method,
+                          const char* path, const ApiCaller& api) {
   return print_response(api.send_request(method, path), arguments->is_json, print_pair_table);
 }
 
-Status change_pair(const SharedArguments& arguments, const char* method, const ApiCaller& api) {
+Status change_pair(const SharedPairArguments& arguments, const char* method, const ApiCaller& api) {
   return check_response(api.send_request(method, make_resource_path("pairs", arguments->name)));
 }
 
-Task<Status> run_rolling_restart(SharedArguments arguments, Runtime& runtime,
+Task<Status> run_rolling_restart(SharedPairArguments arguments, Runtime& runtime,
                                  const ClusterConfig& config) {
   const auto first_pools =
       find_pair_pools(config, arguments->name.empty() ? config.pairs[0].name : arguments->name);

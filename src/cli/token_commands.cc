@@ -11,9 +11,9 @@ struct TokenArguments {
   bool is_json = false;
 };
 
-using SharedArguments = std::shared_ptr<TokenArguments>;
+using SharedTokenArguments = std::shared_ptr<TokenArguments>;
 
-Status create_token(const SharedArguments& arguments, const ApiCaller& api) {
+Status create_token(const SharedTokenArguments& arguments, const ApiCaller& api) {
   const Json body{{"name", arguments->name}, {"role", arguments->role}};
   return print_response(api.send_request("POST", "/v1/tokens", body), arguments->is_json,
                         [](const Json& token) {
@@ -28,12 +28,12 @@ void print_token_table(const Json& listing) {
   print_table(table);
 }
 
-Status list_tokens(const SharedArguments& arguments, const ApiCaller& api) {
+Status list_tokens(const SharedTokenArguments& arguments, const ApiCaller& api) {
   return print_response(api.send_request("GET", "/v1/tokens"), arguments->is_json,
                         print_token_table);
 }
 
-Status revoke_token(const SharedArguments& arguments, const ApiCaller& api) {
+Status revoke_token(const SharedTokenArguments& arguments, const ApiCaller& api) {
   return check_response(api.send_request("DELETE", make_resource_path("tokens", arguments->name)));
 }
 

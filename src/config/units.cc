@@ -105,6 +105,16 @@ std::string format_duration(Duration duration) {
   return absl::FormatDuration(absl::FromChrono(duration));
 }
 
+Result<std::string> parse_host(std::string_view text) {
+  const bool needs_brackets = std::ranges::count(text, ':') > 1 && !text.starts_with('[');
+  const Result<Address> address =
+      parse_address(needs_brackets ? fmt::format("[{}]:1", text) : fmt::format("{}:1", text));
+  if (address && !text.empty()) return address->host;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "'{}' is not a machine; give a host name or an IP address, without a port",
+                    text);
+}
+
 Result<Address> parse_address(std::string_view text) {
   const size_t colon = text.rfind(':');
   const bool has_colon = colon != std::string_view::npos;

@@ -21,6 +21,8 @@ std::string format_rounded_size(uint64_t size_bytes);
 Result<Duration> parse_duration(std::string_view text);
 std::string format_duration(Duration duration);
 
+// Parses a host name or an IP address. An IPv6 address may be in brackets.
+Result<std::string> parse_host(std::string_view text);
 // Parses "HOST:PORT", "[IPV6]:PORT", ":PORT" or "PORT". A missing host means loopback.
 Result<Address> parse_address(std::string_view text);
 

@@ -30,7 +30,9 @@ class Validator {
  public:
   Status check_cluster(const ClusterConfig& config) {
     check_settings(config.settings);
-    require(is_safe_name(config.principal.host_name), "host.name is not a valid name");
+    require(is_safe_name(config.principal.host_name),
+            "host.name '{}' is not a valid name; write the file again with `pairstore host export`",
+            config.principal.host_name);
     require(!config.pairs.empty(), "the cluster has no pair; add a [[pairs]] table");
     for (const PairConfig& pair : config.pairs) check_pair(pair);
     for (const ManagerConfig& manager : config.managers) check_node(manager, /*pool_count=*/1);

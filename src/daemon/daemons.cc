@@ -17,6 +17,7 @@
 #include "daemon/status_page.h"
 #include "metrics/node_metrics.h"
 #include "shelf/shelf_server.h"
+#include "uring/socket.h"
 
 namespace pairstore {
 namespace {
@@ -98,7 +99,22 @@ Status request_restart(const ClusterConfig& cluster, std::atomic<bool>& is_resta
   return {};
 }
 
-Status serve_pools(const ClusterConfig& cluster, const DaemonOptions& options,
+// An NVMe discovery entry must hold an IP address.
+ClusterConfig resolve_nvme_addresses(ClusterConfig cluster, const NodeLocation& node) {
+  for (ControllerConfig& controller : cluster.pairs[node.pair_index].controllers) {
+    if (!controller.has_nvme_target()) continue;
+    const Result<Address> address = resolve_host_name(controller.nvme_address);
+    if (address) {
+      controller.nvme_address = *address;
+    } else {
+      Logger(node.name).log_error("NVMe discovery lacks the IP address of {} until a restart: {}",
+                                  controller.name, address.error().message);
+    }
+  }
+  return cluster;
+}
+
+Status serve_pools(ClusterConfig cluster, const DaemonOptions& options,
                    std::atomic<bool>& is_restart_requested) {
   const auto node = locate_node(cluster, &PairConfig::controllers, options.node_name);
   if (!node) return forward_error(node);
@@ -108,6 +124,7 @@ Status serve_pools(const ClusterConfig& cluster, const DaemonOptions& options,
   if (Status locked = lock_controller_files(process, node->directory); !locked) return locked;
   if (Status opened = process.open_audit_log(node->directory); !opened) return opened;
 
+  cluster = resolve_nvme_addresses(std::move(cluster), *node);
   std::vector<ControllerLoop> loops(node->pool_count);
   const absl::Cleanup shut_down_after_startup_error = [&loops] {
     for (ControllerLoop& loop : loops) std::ignore = loop.shut_down();

@@ -32,6 +32,12 @@ std::vector<char*> make_pointer_array(std::vector<std::string>& strings) {
 
 }  // namespace
 
+std::vector<std::string> get_environment() {
+  std::vector<std::string> entries;
+  for (char** entry = environ; *entry != nullptr; ++entry) entries.emplace_back(*entry);
+  return entries;
+}
+
 Result<ProcessCommand> read_process_command(pid_t process_id) {
   const std::filesystem::path directory = fmt::format("/proc/{}", process_id);
   std::error_code error;
@@ -53,8 +59,8 @@ Result<ProcessCommand> read_process_command(pid_t process_id) {
 }
 
 Status replace_process(ProcessCommand command) {
-  execve(command.executable.c_str(), make_pointer_array(command.arguments).data(),
-         make_pointer_array(command.environment).data());
+  execvpe(command.executable.c_str(), make_pointer_array(command.arguments).data(),
+          make_pointer_array(command.environment).data());
   return make_errno_error("execute", command.executable);
 }
 

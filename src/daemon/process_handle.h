@@ -21,6 +21,8 @@ struct ProcessCommand {
   FileDescriptor log_file;  // Standard output and standard error. If invalid, they are inherited.
 };
 
+std::vector<std::string> get_environment();
+
 // Reads from /proc how a running process was started. log_file is invalid if its standard error
 // cannot be reopened, as for a socket.
 Result<ProcessCommand> read_process_command(pid_t process_id);

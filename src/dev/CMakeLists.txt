@@ -1,1 +1,1 @@
-pairstore_add_library(dev pairstore_admin pairstore_api pairstore_daemon)
+pairstore_add_library(dev pairstore_admin pairstore_deployment)

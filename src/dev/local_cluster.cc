@@ -9,12 +9,11 @@
 #include "api/api_client.h"
 #include "config/config_file.h"
 #include "config/private_file.h"
-#include "config/tls_config.h"
 #include "config/topology.h"
 #include "config/units.h"
 #include "daemon/daemons.h"
 #include "daemon/node_directory.h"
-#include "tls/certificate_directory.h"
+#include "deployment/cluster_files.h"
 #include "uring/uring_runtime.h"
 
 namespace pairstore {
@@ -23,21 +22,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStatusPollInterval = std::chrono::milliseconds(50);
-
-// Writes the cluster file, after any certificates that it needs.
-Status write_cluster_file(const ClusterConfig& config, const fs::path& path) {
-  if (is_tls_required(config)) {
-    if (const auto names = create_missing_certificates(config); !names) return forward_error(names);
-  }
-  return write_private_file(path, format_cluster_config(config, path.parent_path()));
-}
-
-std::string generate_secret(Runtime& runtime) {
-  constexpr size_t kSecretLength = 64;
-  std::string secret;
-  while (secret.size() < kSecretLength) secret += fmt::format("{:016x}", runtime.generate_random());
-  return secret;
-}
 
 Status wait_for_pools(UringRuntime& runtime, const ClusterConfig& config, bool needs_redundancy,
                       Duration timeout) {
@@ -60,52 +44,19 @@ Status wait_for_pools(UringRuntime& runtime, const ClusterConfig& config, bool n
 
 }  // namespace
 
-std::vector<LocalNode> list_nodes(const ClusterConfig& config) {
-  std::vector<LocalNode> nodes;
-  for (const PairConfig& pair : config.pairs) {
-    for (const ControllerConfig& controller : pair.controllers) {
-      nodes.push_back(
-          {controller.name, kControllerRole, controller.directory, controller.address.host});
-      nodes.push_back({get_watchdog_name(controller), kWatchdogRole, controller.directory,
-                       controller.address.host});
-    }
-    for (const ShelfConfig& shelf : pair.shelves) {
-      nodes.push_back({shelf.name, kShelfRole, shelf.directory, shelf.address.host});
-    }
-  }
-  for (const ManagerConfig& manager : config.managers) {
-    nodes.push_back({manager.name, kManagerRole, manager.directory, manager.address.host});
-  }
-  for (const EtcdMemberConfig& member : config.etcd_members) {
-    nodes.push_back({member.name, kEtcdRole, member.directory, member.address.host,
-                     make_etcd_options(config, member)});
-  }
-  return nodes;
-}
-
-Status write_new_cluster_files(const ClusterConfig& config, Runtime& runtime) {
-  const fs::path directory = fs::path(config.path).parent_path();
-  fs::create_directories(directory);
-  Status status;
-  for (const fs::path& file : {directory / kDefaultSecretFileName, fs::path(config.key_file)}) {
-    if (status && !fs::exists(file)) status = write_private_file(file, generate_secret(runtime));
-  }
-  return status ? write_cluster_file(config, config.path) : status;
-}
-
 LocalCluster::LocalCluster(const fs::path& directory)
     : directory_((fs::weakly_canonical(fs::absolute(directory)) / "").parent_path()),
       cluster_file_(directory_ / kClusterFileName),
       processes_(directory_) {}
 
-Status LocalCluster::start_cluster(const LocalClusterOptions& options, Duration timeout) const {
+Status LocalCluster::start_cluster(const GeneratorOptions& options, Duration timeout) const {
   const auto runtime = UringRuntime::create();
   if (!runtime) return forward_error(runtime);
   fs::create_directories(directory_);
   const Result<FileDescriptor> lock = lock_directory(directory_, timeout);
   if (!lock) return forward_error(lock);
   const bool is_new = !fs::exists(cluster_file_);
-  Status started = is_new ? create_cluster(options, **runtime) : restart_cluster(options);
+  Status started = is_new ? create_cluster(options) : restart_cluster(options);
   if (!started) return started;
   const Result<ClusterConfig> config = load_cluster_config(cluster_file_);
   if (!config) return forward_error(config);
@@ -120,7 +71,7 @@ Result<std::string> LocalCluster::add_pair(Duration timeout) const {
   if (!runtime) return forward_error(runtime);
   const Result<FileDescriptor> lock = lock_directory(directory_, timeout);
   Result<ClusterConfig> config = lock ? load_cluster_config(cluster_file_) : forward_error(lock);
-  if (config) config = add_local_pair(directory_, *config);
+  if (config) config = append_pair(directory_, *config);
   if (!config) return forward_error(config);
   ClusterConfig addition = *config;
   addition.pairs = {config->pairs.back()};
@@ -173,15 +124,15 @@ Status LocalCluster::set_write_limit(const std::vector<std::string>& shelf_names
   return update_marker(shelf_names, kShelfRole, kWriteLimitMarkerName, contents);
 }
 
-Status LocalCluster::create_cluster(const LocalClusterOptions& options, Runtime& runtime) const {
-  const Result<ClusterConfig> config = create_local_config(directory_, options);
+Status LocalCluster::create_cluster(const GeneratorOptions& options) const {
+  const Result<ClusterConfig> config = generate_cluster_config(directory_, options);
   if (!config) return forward_error(config);
-  const std::vector<LocalNode> nodes = list_nodes(*config);
+  const std::vector<ClusterNode> nodes = list_nodes(*config);
   std::vector<fs::path> new_paths{cluster_file_};
-  for (const LocalNode& node : nodes) {
+  for (const ClusterNode& node : nodes) {
     if (!fs::exists(fs::symlink_status(node.directory))) new_paths.push_back(node.directory);
   }
-  Status status = write_new_cluster_files(*config, runtime);
+  Status status = write_new_cluster_files(*config);
   if (status) status = processes_.start_nodes(nodes);
   if (!status) {
     // The next attempt may then use other sizes.
@@ -190,10 +141,10 @@ Status LocalCluster::create_cluster(const LocalClusterOptions& options, Runtime&
   return status;
 }
 
-Status LocalCluster::restart_cluster(const LocalClusterOptions& options) const {
+Status LocalCluster::restart_cluster(const GeneratorOptions& options) const {
   const Result<ClusterConfig> previous = load_cluster_config(cluster_file_);
   if (!previous) return forward_error(previous);
-  const Result<ClusterConfig> config = update_local_config(*previous, options);
+  const Result<ClusterConfig> config = update_cluster_config(*previous, options);
   if (!config) return forward_error(config);
   const std::string text = format_cluster_config(*config, directory_);
   Status status;
@@ -202,18 +153,18 @@ Status LocalCluster::restart_cluster(const LocalClusterOptions& options) const {
     if (status) status = write_private_file(directory_ / kDefaultSecretFileName, config->secret);
     if (status) status = write_cluster_file(*config, cluster_file_);
   }
-  const std::vector<LocalNode> nodes = list_nodes(*config);
+  const std::vector<ClusterNode> nodes = list_nodes(*config);
   if (status) status = processes_.start_nodes(nodes);
   return status ? processes_.signal_nodes(nodes, SIGCONT) : status;
 }
 
-Result<std::vector<LocalNode>> LocalCluster::find_nodes(const std::vector<std::string>& names,
-                                                        std::string_view role) const {
+Result<std::vector<ClusterNode>> LocalCluster::find_nodes(const std::vector<std::string>& names,
+                                                          std::string_view role) const {
   const Result<ClusterConfig> config = load_cluster_config(cluster_file_);
   if (!config) return forward_error(config);
-  std::vector<LocalNode> nodes;
+  std::vector<ClusterNode> nodes;
   std::vector<std::string> known_names;
-  for (const LocalNode& node : list_nodes(*config)) {
+  for (const ClusterNode& node : list_nodes(*config)) {
     if (!role.empty() && node.role != role) continue;
     known_names.push_back(node.name);
     if (std::ranges::count(names, node.name) > 0) nodes.push_back(node);
@@ -231,7 +182,7 @@ Status LocalCluster::update_marker(const std::vector<std::string>& node_names,
                                    const std::optional<std::string>& contents) const {
   const auto nodes = find_nodes(node_names, role);
   if (!nodes) return forward_error(nodes);
-  for (const LocalNode& node : *nodes) {
+  for (const ClusterNode& node : *nodes) {
     const fs::path marker = node.directory / marker_name;
     if (!contents) {
       fs::remove(marker);

@@ -1,15 +1,9 @@
 #pragma once
 
-#include "dev/local_config.h"
+#include "deployment/config_generator.h"
 #include "dev/node_processes.h"
-#include "io/runtime.h"
 
 namespace pairstore {
-
-std::vector<LocalNode> list_nodes(const ClusterConfig& config);
-
-// Writes the cluster file, and the secret, key file and certificates that do not exist yet.
-Status write_new_cluster_files(const ClusterConfig& config, Runtime& runtime);
 
 // The operations of `pairstore dev` on the cluster in one directory. File system errors that have
 // no specific message are thrown as std::filesystem::filesystem_error.
@@ -19,7 +13,7 @@ class LocalCluster {
 
   // Creates the cluster if necessary, starts every node that is not running, and waits until the
   // pools are online, and in sync if the cluster is new. A changed option restarts running nodes.
-  [[nodiscard]] Status start_cluster(const LocalClusterOptions& options, Duration timeout) const;
+  [[nodiscard]] Status start_cluster(const GeneratorOptions& options, Duration timeout) const;
   [[nodiscard]] Status stop_cluster() const;
   // Starts one more pair, adds it to the service and returns its name.
   [[nodiscard]] Result<std::string> add_pair(Duration timeout) const;
@@ -33,11 +27,11 @@ class LocalCluster {
                                        uint64_t bytes_per_second) const;
 
  private:
-  [[nodiscard]] Status create_cluster(const LocalClusterOptions& options, Runtime& runtime) const;
-  [[nodiscard]] Status restart_cluster(const LocalClusterOptions& options) const;
+  [[nodiscard]] Status create_cluster(const GeneratorOptions& options) const;
+  [[nodiscard]] Status restart_cluster(const GeneratorOptions& options) const;
   // An empty role matches every node.
-  [[nodiscard]] Result<std::vector<LocalNode>> find_nodes(const std::vector<std::string>& names,
-                                                          std::string_view role = {}) const;
+  [[nodiscard]] Result<std::vector<ClusterNode>> find_nodes(const std::vector<std::string>& names,
+                                                            std::string_view role = {}) const;
   // Removes the marker if contents is nullopt.
   [[nodiscard]] Status update_marker(const std::vector<std::string>& node_names,
                                      std::string_view role, std::string_view marker_name,

@@ -11,6 +11,7 @@
 
 #include "config/units.h"
 #include "daemon/node_directory.h"
+#include "deployment/config_generator.h"
 
 namespace pairstore {
 namespace {
@@ -116,7 +117,7 @@ std::optional<ProcessHandle> NodeProcesses::find_process(const std::string& node
   return std::move(*process);
 }
 
-Status NodeProcesses::start_nodes(const std::vector<LocalNode>& nodes) const {
+Status NodeProcesses::start_nodes(const std::vector<ClusterNode>& nodes) const {
   std::vector<StartedNode> started_nodes;
   Status status;
   for (const std::string_view role :
@@ -131,9 +132,9 @@ Status NodeProcesses::start_nodes(const std::vector<LocalNode>& nodes) const {
   return status;
 }
 
-Status NodeProcesses::signal_nodes(const std::vector<LocalNode>& nodes, int signal_number) const {
+Status NodeProcesses::signal_nodes(const std::vector<ClusterNode>& nodes, int signal_number) const {
   std::vector<ProcessHandle> processes;
-  for (const LocalNode& node : nodes) {
+  for (const ClusterNode& node : nodes) {
     if (auto process = find_process(node.name)) {
       processes.push_back(std::move(*process));
     } else if (signal_number == SIGSTOP || signal_number == SIGCONT) {
@@ -161,7 +162,7 @@ Status NodeProcesses::stop_all_nodes() const {
   return {};
 }
 
-Result<NodeProcesses::StartedNode> NodeProcesses::spawn_node(const LocalNode& node) const {
+Result<NodeProcesses::StartedNode> NodeProcesses::spawn_node(const ClusterNode& node) const {
   const fs::path pid_file = get_pid_file(node.name);
   const fs::path log_file = get_log_file(node.name);
   fs::create_directories(pid_file.parent_path());
@@ -171,29 +172,26 @@ Result<NodeProcesses::StartedNode> NodeProcesses::spawn_node(const LocalNode& no
   ProcessCommand command{
       .executable = executable,
       .arguments = {executable, std::string(node.role), node.name, "--config",
-                    cluster_directory_ / kClusterFileName, std::string(kPidFileOption),
-                    pid_file.lexically_relative(cluster_directory_)},
+                    cluster_directory_ / kClusterFileName},
+      .environment = get_environment(),
       .working_directory = cluster_directory_,
       .log_file = FileDescriptor(
           open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, S_IRUSR | S_IWUSR))};
-  if (node.role == kEtcdRole) {
-    command.executable = kEtcdRole;
-    command.arguments = {command.executable, "--name", node.name, std::string(kEtcdDirectoryOption),
-                         node.name};
-    std::ranges::copy(node.etcd_options, std::back_inserter(command.arguments));
+  if (node.role != kEtcdRole) {
+    command.arguments.emplace_back(kPidFileOption);
+    command.arguments.push_back(pid_file.lexically_relative(cluster_directory_));
   }
   if (!command.log_file.is_open()) return make_errno_error("open", log_file.string());
-  for (char** entry = environ; *entry != nullptr; ++entry) command.environment.emplace_back(*entry);
   const off_t log_offset = lseek(command.log_file.get(), 0, SEEK_END);
   Result<ProcessHandle> process = ProcessHandle::spawn_detached(std::move(command));
   if (!process) return forward_error(process);
   return StartedNode{node.name, std::move(*process), log_offset, node.role};
 }
 
-Status NodeProcesses::start_role(const std::vector<LocalNode>& nodes, std::string_view role,
+Status NodeProcesses::start_role(const std::vector<ClusterNode>& nodes, std::string_view role,
                                  std::vector<StartedNode>& started_nodes) const {
   const size_t first_index = started_nodes.size();
-  for (const LocalNode& node : nodes) {
+  for (const ClusterNode& node : nodes) {
     if (node.role != role || find_process(node.name)) continue;
     Result<StartedNode> started = spawn_node(node);
     if (!started) return forward_error(started);

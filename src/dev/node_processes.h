@@ -8,25 +8,9 @@
 #include <vector>
 
 #include "daemon/process_handle.h"
+#include "deployment/node_list.h"
 
 namespace pairstore {
-
-// Each is also the name of the subcommand or program that runs such a node.
-inline constexpr std::string_view kControllerRole = "controller";
-inline constexpr std::string_view kShelfRole = "shelf";
-inline constexpr std::string_view kWatchdogRole = "watchdog";
-inline constexpr std::string_view kManagerRole = "manager";
-inline constexpr std::string_view kEtcdRole = "etcd";
-
-inline constexpr std::string_view kClusterFileName = "cluster.toml";
-
-struct LocalNode {
-  std::string name;
-  std::string_view role;
-  std::filesystem::path directory;
-  std::string machine;
-  std::vector<std::string> etcd_options;
-};
 
 class NodeProcesses {
  public:
@@ -39,10 +23,10 @@ class NodeProcesses {
 
   // Starts each of nodes that is not running, and waits until they listen. If one fails, stops the
   // processes that this call started and returns that node's error.
-  [[nodiscard]] Status start_nodes(const std::vector<LocalNode>& nodes) const;
+  [[nodiscard]] Status start_nodes(const std::vector<ClusterNode>& nodes) const;
   // Sends signal_number to all of nodes. Waits until SIGKILL or SIGSTOP has taken effect. A node
   // that is not running is an error for SIGSTOP and SIGCONT, and then none is signalled.
-  [[nodiscard]] Status signal_nodes(const std::vector<LocalNode>& nodes, int signal_number) const;
+  [[nodiscard]] Status signal_nodes(const std::vector<ClusterNode>& nodes, int signal_number) const;
   // Stops every node that has a pid file. Needs no valid cluster file.
   [[nodiscard]] Status stop_all_nodes() const;
 
@@ -56,8 +40,8 @@ class NodeProcesses {
 
   [[nodiscard]] std::optional<ProcessHandle> find_process(const std::string& node_name,
                                                           std::string_view required_argument) const;
-  [[nodiscard]] Result<StartedNode> spawn_node(const LocalNode& node) const;
-  [[nodiscard]] Status start_role(const std::vector<LocalNode>& nodes, std::string_view role,
+  [[nodiscard]] Result<StartedNode> spawn_node(const ClusterNode& node) const;
+  [[nodiscard]] Status start_role(const std::vector<ClusterNode>& nodes, std::string_view role,
                                   std::vector<StartedNode>& started_nodes) const;
   [[nodiscard]] Status wait_for_startup(const StartedNode& node) const;
   void wait_for_reset(const std::string& node_name) const;

@@ -20,7 +20,8 @@ def generated(tmp_path):
 def test_generated_cluster_is_valid_and_has_private_credentials(generated):
     generated.run("config", "validate")
     nodes = generated.run_json("config", "nodes")["nodes"]
-    assert {"machine": "192.0.2.8", "role": "etcd", "name": "etcd2"} in nodes
+    assert {"machine": "192.0.2.8", "role": "etcd", "name": "etcd2",
+            "unit": "pairstore-etcd@etcd2"} in nodes
     assert len(nodes) == 13
     for name in ("secret", "encryption-key", "certificates/pair0-shelf2.key"):
         assert (generated.directory / name).stat().st_mode & 0o777 == 0o600
@@ -43,6 +44,18 @@ def test_shared_machine_is_refused(tmp_path, machines, expected_problem):
     assert not cluster.directory.exists()
     cluster.run(*command, "--allow-shared-machines")
     assert expected_problem in cluster.run("config", "validate", expected_status=1).stderr
+
+
+@pytest.mark.parametrize("machines, expected_status, expected_text", [
+    ("192.0.2.6, 2001:db8::1,[2001:db8::2]", 0, ""),
+    ("192.0.2.6:7600", 2, "without a port"),
+    ("192.0.2.6,", 2, "'' is not a machine"),
+    ("localhost", 1, "cannot reach manager at localhost"),
+])
+def test_machine_spellings(tmp_path, machines, expected_status, expected_text):
+    result = Cluster(tmp_path).run("config", "generate", tmp_path, "--pair", PAIR,
+                                   "--manager", machines, expected_status=expected_status)
+    assert expected_text in result.stderr
 
 
 def test_generated_cluster_serves_volumes(tmp_path):

@@ -31,6 +31,7 @@ def test_help_and_version_exit_with_0(run_pairstore, arguments, expected_text):
         ("stauts", "'stauts'"),
         ("status", "PAIRSTORE_CONFIG"),
         ("status --jsn", "'--jsn'"),
+        ("status --timeout 0s", "positive"),
         ("volume", "pairstore volume --help"),
         ("volume create db", "--size"),
         ("volume create db --size 12Q", "'12Q'"),

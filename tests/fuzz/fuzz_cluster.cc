@@ -1,7 +1,7 @@
 #include "fuzz/fuzz_cluster.h"
 
 #include "controller/pool_node.h"
-#include "dev/local_config.h"
+#include "deployment/config_generator.h"
 #include "shelf/shelf_server.h"
 
 namespace pairstore::fuzz {
@@ -12,7 +12,7 @@ constexpr Duration kMessageInterval = std::chrono::microseconds(20);
 constexpr Duration kSettlingTime = std::chrono::milliseconds(200);
 
 ClusterConfig make_config() {
-  ClusterConfig config = create_local_config("/fuzz", {.pool_size_bytes = 64 * kMiB}).value();
+  ClusterConfig config = generate_cluster_config("/fuzz", {.pool_size_bytes = 64 * kMiB}).value();
   config.secret = std::string(32, 's');
   config.pairs[0].pools.resize(1);
   config.pairs[0].journal_size_bytes = kMinJournalRegionSize;

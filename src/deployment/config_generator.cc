@@ -1,4 +1,4 @@
-#include "dev/local_config.h"
+#include "deployment/config_generator.h"
 
 #include <fmt/format.h>
 
@@ -11,8 +11,6 @@
 #include "config/topology.h"
 #include "config/units.h"
 #include "config/validation.h"
-#include "dev/node_processes.h"
-#include "uring/socket.h"
 
 namespace pairstore {
 namespace {
@@ -23,7 +21,7 @@ constexpr uint64_t kDefaultJournalBudget = 8 * kGiB;
 constexpr const char* kLoopbackHost = "127.0.0.1";
 
 PairConfig create_pair(const std::filesystem::path& directory, size_t pair_index,
-                       const LocalClusterOptions& options) {
+                       const GeneratorOptions& options) {
   PairConfig pair{.name = fmt::format("pair{}", pair_index),
                   .journal_size_bytes = options.journal_size_bytes.value_or(kDefaultJournalSize)};
   const auto get_address = [&](size_t node_index) {
@@ -92,7 +90,7 @@ Status assign_ports(ClusterConfig& config, uint64_t base_port) {
       next_port - 1);
 }
 
-Status check_geometry(const ClusterConfig& config, const LocalClusterOptions& options) {
+Status check_geometry(const ClusterConfig& config, const GeneratorOptions& options) {
   const PairConfig& pair = config.pairs.front();
   using Dimension = std::tuple<std::string_view, std::optional<uint64_t>, uint64_t>;
   for (const auto& [option, requested, current] :
@@ -112,8 +110,8 @@ Status check_geometry(const ClusterConfig& config, const LocalClusterOptions& op
 
 }  // namespace
 
-Result<ClusterConfig> create_local_config(const std::filesystem::path& directory,
-                                          LocalClusterOptions options) {
+Result<ClusterConfig> generate_cluster_config(const std::filesystem::path& directory,
+                                              GeneratorOptions options) {
   ClusterConfig config{.key_file = std::filesystem::path(directory) / kDefaultKeyFileName};
   const uint64_t journal_count =
       options.pair_machines.empty() ? options.pair_count.value_or(1) * kControllerCount : 1;
@@ -137,15 +135,15 @@ Result<ClusterConfig> create_local_config(const std::filesystem::path& directory
                                    .directory = data_directory / ("etcd" + suffix)});
   }
   options.base_port = options.base_port.value_or(kDefaultBasePort);
-  return update_local_config(std::move(config), options);
+  return update_cluster_config(std::move(config), options);
 }
 
-Result<ClusterConfig> add_local_pair(const std::filesystem::path& directory, ClusterConfig config) {
+Result<ClusterConfig> append_pair(const std::filesystem::path& directory, ClusterConfig config) {
   const PairConfig& model = config.pairs.front();
-  const LocalClusterOptions options{.pools_per_controller = model.pools.size() / kControllerCount,
-                                    .pool_size_bytes = model.pools.front().capacity_bytes,
-                                    .journal_size_bytes = model.journal_size_bytes,
-                                    .base_port = model.controllers.front().address.port};
+  const GeneratorOptions options{.pools_per_controller = model.pools.size() / kControllerCount,
+                                 .pool_size_bytes = model.pools.front().capacity_bytes,
+                                 .journal_size_bytes = model.journal_size_bytes,
+                                 .base_port = model.controllers.front().address.port};
   ClusterConfig extended = config;
   extended.pairs.push_back(create_pair(directory, config.pairs.size(), options));
   Status status = assign_ports(extended, *options.base_port);
@@ -155,49 +153,7 @@ Result<ClusterConfig> add_local_pair(const std::filesystem::path& directory, Clu
   return config;
 }
 
-std::vector<std::string> make_etcd_options(const ClusterConfig& config,
-                                           const EtcdMemberConfig& member) {
-  const auto make_url = [&config](const Address& address) {
-    return (is_tls_required(config, address) ? "https://" : "http://") + address.to_string();
-  };
-  const auto make_peer_url = [&make_url](Address address) {
-    ++address.port;
-    return make_url(address);
-  };
-  std::vector<std::string> peers;
-  peers.reserve(config.etcd_members.size());
-  for (const EtcdMemberConfig& peer : config.etcd_members) {
-    peers.push_back(peer.name + "=" + make_peer_url(peer.address));
-  }
-  const std::string client_url = make_url(member.address);
-  // etcd listens only on numeric addresses.
-  Address listen_address = member.address;
-  if (!is_loopback_host(member.address.host) &&
-      !resolve_address(member.address, NameLookup::kDisabled)) {
-    listen_address.host = "0.0.0.0";
-  }
-  std::vector<std::string> options{"--listen-client-urls=" + make_url(listen_address),
-                                   "--advertise-client-urls=" + client_url,
-                                   "--listen-peer-urls=" + make_peer_url(listen_address),
-                                   "--initial-advertise-peer-urls=" + make_peer_url(member.address),
-                                   fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-                                   "--auto-compaction-retention=1h"};
-  if (peers.size() == 1) {
-    // With the default election timeout, a restarted member would wait a second to elect itself.
-    options.insert(options.end(), {"--heartbeat-interval=20", "--election-timeout=100"});
-  }
-  if (!is_tls_required(config, member.address)) return options;
-  for (const std::string prefix : {"--", "--peer-"}) {
-    options.push_back(prefix + "client-cert-auth");
-    options.push_back(prefix + "trusted-ca-file=" + get_certificate_path(config, kAuthorityName));
-    options.push_back(prefix + "cert-file=" + get_certificate_path(config, member.name));
-    options.push_back(prefix + "key-file=" + get_private_key_path(config, member.name));
-  }
-  return options;
-}
-
-Result<ClusterConfig> update_local_config(ClusterConfig config,
-                                          const LocalClusterOptions& options) {
+Result<ClusterConfig> update_cluster_config(ClusterConfig config, const GeneratorOptions& options) {
   Status status = check_geometry(config, options);
   if (status && options.base_port) status = assign_ports(config, *options.base_port);
   for (const std::string& assignment : options.assignments) {

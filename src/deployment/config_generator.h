@@ -1,4 +1,4 @@
-// The configuration of a local cluster, from the options of `pairstore dev up`.
+// Derives a configuration from the options of `pairstore config generate` or `pairstore dev up`.
 #pragma once
 
 #include <filesystem>
@@ -8,6 +8,7 @@
 
 namespace pairstore {
 
+inline constexpr std::string_view kClusterFileName = "cluster.toml";
 inline constexpr uint64_t kDefaultBasePort = 7600;  // Below the range of ephemeral ports.
 inline constexpr uint64_t kDefaultPoolSize = 4 * kGiB;
 inline constexpr uint64_t kDefaultJournalSize = 512 * kMiB;
@@ -16,7 +17,7 @@ inline constexpr uint64_t kDefaultJournalSize = 512 * kMiB;
 using PairMachines = std::array<std::string, kControllerCount + kShelfCount>;
 
 // An absent value means the default for a new cluster, and the current value for an existing one.
-struct LocalClusterOptions {
+struct GeneratorOptions {
   std::optional<uint64_t> pair_count;
   std::optional<uint64_t> pools_per_controller;
   std::optional<uint64_t> pool_size_bytes;
@@ -30,17 +31,13 @@ struct LocalClusterOptions {
 };
 
 // Returns a valid configuration without a secret.
-Result<ClusterConfig> create_local_config(const std::filesystem::path& directory,
-                                          LocalClusterOptions options);
+Result<ClusterConfig> generate_cluster_config(const std::filesystem::path& directory,
+                                              GeneratorOptions options);
 
-// Appends a pair with the sizes of the first.
-Result<ClusterConfig> add_local_pair(const std::filesystem::path& directory, ClusterConfig config);
-
-// A local etcd member listens for its peers on the port after its client port.
-std::vector<std::string> make_etcd_options(const ClusterConfig& config,
-                                           const EtcdMemberConfig& member);
+// Appends a pair on loopback with the sizes of the first.
+Result<ClusterConfig> append_pair(const std::filesystem::path& directory, ClusterConfig config);
 
 // Applies base_port and assignments. Refuses any other option that differs from config.
-Result<ClusterConfig> update_local_config(ClusterConfig config, const LocalClusterOptions& options);
+Result<ClusterConfig> update_cluster_config(ClusterConfig config, const GeneratorOptions& options);
 
 }  // namespace pairstore

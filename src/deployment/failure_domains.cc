@@ -1,4 +1,4 @@
-#include "dev/machines.h"
+#include "deployment/failure_domains.h"
 
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
@@ -7,6 +7,7 @@
 #include <set>
 
 #include "config/tls_config.h"
+#include "deployment/node_list.h"
 #include "uring/socket.h"
 
 namespace pairstore {
@@ -42,6 +43,18 @@ class NodeGroup {
   std::map<std::string, std::string> node_names_;  // By machine identity.
 };
 
+// Requires that some of the nodes are on different machines.
+Status check_reachability(const ClusterConfig& config) {
+  for (const ClusterNode& node : list_nodes(config)) {
+    // A single manager can have its etcd member on loopback.
+    if (node.role == kEtcdRole || !is_loopback_host(node.machine)) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "other machines cannot reach {} at {}; give its machine's name or IP address",
+                      node.name, node.machine);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status check_failure_domains(const ClusterConfig& config) {
@@ -57,7 +70,7 @@ Status check_failure_domains(const ClusterConfig& config) {
   NodeGroup members(problems);
   for (const EtcdMemberConfig& member : config.etcd_members)
     members.add_address(member.name, member.address);
-  if (problems.empty()) return {};
+  if (problems.empty()) return check_reachability(config);
   return make_error(ErrorCode::kFailedPrecondition,
                     "{}; one failure would stop both, so give each its own machine, or pass "
                     "--allow-shared-machines for a test cluster",

@@ -1,0 +1,1 @@
+pairstore_add_library(deployment pairstore_api pairstore_daemon)
