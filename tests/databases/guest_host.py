@@ -22,6 +22,7 @@ def make_attach_command(cluster: Cluster, arguments: str) -> str:
     path = cluster.directory / "guest.toml"
     text = cluster.config_path.read_text().replace('mode = "auto"', 'mode = "never"')
     path.write_text(text.replace("127.0.0.1", HOST_ADDRESS))
+    path.chmod(0o600)
     return f"{cluster.binary} --config {path} attach {arguments}"
 
 

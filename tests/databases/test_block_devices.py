@@ -11,6 +11,7 @@ from databases.storage_faults import crash_owner, inject_all_faults
 from harness.cluster import CONTROLLERS
 from harness.gateway import Gateway
 from harness.guest_kernel import LINUX_6_1, LINUX_6_12
+from harness.hosts import register_host
 
 # Twice the block layer's default request timeout.
 OUTAGE_SECONDS = 60
@@ -68,22 +69,28 @@ def write_to_ext4(guest, device):
 
 @on_both_kernels
 def test_mounted_device_survives_storage_faults_and_gateway_restarts(cluster, guest):
+    def get_claim_holder():
+        return cluster.run_json("volume", "show", "records")["writer"]
+
+    host = register_host(cluster, "db1", "records")
     guest.run("modprobe nbd")
-    gateway = attach_device(cluster, guest)
+    gateway = attach_device(host, guest)
     with write_to_ext4(guest, "/dev/nbd0") as writer:
         inject_all_faults(cluster, writer.wait_for_progress)
 
         assert "stays attached" in stop_gateway(gateway)
-        gateway = attach_device(cluster, guest)
+        assert get_claim_holder() == "db1"
+        gateway = attach_device(host, guest)
         writer.wait_for_progress()
 
         gateway.send_signal("STOP")
         wait_for_pending_request(writer, "nbd0")
         kill_gateway(gateway)
         cluster.run("volume", "resize", "records", "--size", "128M")
-        gateway = attach_device(cluster, guest)
+        gateway = attach_device(host, guest)
     assert int(guest.run("blockdev --getsize64 /dev/nbd0")) == 128 * 2**20
     assert "detached /dev/nbd0" in stop_gateway(gateway)
+    assert not get_claim_holder()
     assert int(guest.run("blockdev --getsize64 /dev/nbd0")) == 0
 
 

@@ -1,7 +1,8 @@
-// Uses the volume "records" of the running cluster that PAIRSTORE_CONFIG names.
+// Uses the volumes "records" and "claimed" of the running cluster that PAIRSTORE_CONFIG names.
 #include <gtest/gtest.h>
 #include <pairstore/client.h>
 
+#include <filesystem>
 #include <future>
 #include <thread>
 #include <vector>
@@ -71,6 +72,37 @@ TEST(LibraryTest, SuccessorFencesItsPredecessorEvenAfterItCloses) {
   ASSERT_TRUE(predecessor->zero(0, kBlockSize));
   ASSERT_TRUE(open_volume({.instance_name = "database"})->zero(0, kBlockSize));
   EXPECT_EQ(predecessor->zero(0, kBlockSize).error().code, ErrorCode::kFenced);
+}
+
+// The host files db1.toml and db2.toml are beside the cluster's directory.
+Result<std::unique_ptr<Volume>> open_claimed_volume(const std::string& host_name, AttachMode mode) {
+  const auto directory = std::filesystem::path(std::getenv("PAIRSTORE_CONFIG")).parent_path();
+  const auto cluster = open_cluster(directory.parent_path() / (host_name + ".toml")).value();
+  return cluster->open_volume("claimed", mode);
+}
+
+TEST(LibraryTest, ReadOnlyAttachLeavesTheClaimWithTheWriter) {
+  const auto writer = open_claimed_volume("db1", AttachMode::kDefault).value();
+  const auto reader = open_claimed_volume("db2", AttachMode::kReadOnly).value();
+  const Block expected(kBlockSize, std::byte{1});
+  ASSERT_TRUE(writer->write(0, expected));
+  EXPECT_EQ(reader->zero(0, kBlockSize).error().code, ErrorCode::kReadOnly);
+  Block actual(kBlockSize);
+  ASSERT_TRUE(reader->read(0, actual));
+  EXPECT_EQ(actual, expected);
+}
+
+TEST(LibraryTest, OnlyAForcedAttachTakesTheClaimAndFencesItsHolder) {
+  const auto holder = open_claimed_volume("db1", AttachMode::kDefault).value();
+  EXPECT_EQ(open_claimed_volume("db2", AttachMode::kDefault).error().code,
+            ErrorCode::kReservationConflict);
+  ASSERT_TRUE(holder->zero(0, kBlockSize));
+  const Block expected(kBlockSize, std::byte{2});
+  ASSERT_TRUE(open_claimed_volume("db2", AttachMode::kForced).value()->write(0, expected));
+  EXPECT_FALSE(holder->zero(0, kBlockSize)) << "the fence outlasts the claim of db2";
+  Block actual(kBlockSize);
+  ASSERT_TRUE(holder->read(0, actual));
+  EXPECT_EQ(actual, expected);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 import subprocess
 
 from harness.cluster import BUILD_DIRECTORY, COMMAND_TIMEOUT_SECONDS, Cluster
+from harness.hosts import register_host
 from interop.tools import VOLUME, run_tool
 
 
@@ -41,5 +42,8 @@ def test_example_reports_errors(cluster: Cluster) -> None:
 
 def test_library_api(cluster: Cluster) -> None:
     cluster.create_volume(VOLUME)
+    cluster.create_volume("claimed")
+    for host in ("db1", "db2"):
+        register_host(cluster, host, "claimed")
     environment = f"PAIRSTORE_CONFIG={cluster.config_path}"
     assert "PASSED" in run_tool("env", environment, BUILD_DIRECTORY / "library_test")
