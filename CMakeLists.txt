@@ -7,6 +7,7 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
 endif()
@@ -20,6 +21,9 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
                     -fno-semantic-interposition)
 # clang reports a deprecated call inside the std::stable_sort of libstdc++ 12.
 add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
+# In a unity build both compilers take source files for headers: clang reports no unused constant,
+# and g++ reports members whose type is in an anonymous namespace.
+add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wunused-const-variable=1;-Wno-subobject-linkage>")
 if(PAIRSTORE_TEST_HOOKS)
   add_compile_definitions(PAIRSTORE_TEST_HOOKS)
 endif()

@@ -42,8 +42,13 @@ configure_tree() {
   cmake -S . -DPAIRSTORE_BUILD_TESTS=ON -B "$@" -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache --log-level=WARNING
 }
 
+# The same for a tree that compiles each target as one translation unit, and so each header once.
+configure_unity_tree() {
+  configure_tree "$@" -DCMAKE_UNITY_BUILD=ON
+}
+
 configure_sanitizer_tree() {
-  configure_tree build/asan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_TEST_HOOKS=ON \
+  configure_unity_tree build/asan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_TEST_HOOKS=ON \
     -DPAIRSTORE_SANITIZERS=address,undefined,fuzzer-no-link
 }
 

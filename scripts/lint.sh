@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs the formatter and the linters. Arguments are regular expressions that restrict clang-tidy to
-# the matching source files.
+# Runs the formatter and the linters. Arguments restrict clang-tidy to those directories, or to the
+# directories of those files.
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
@@ -12,14 +12,19 @@ list_files() {
 install_packages '.*'
 exit_status=0
 list_files '.*\.(cc|h)' | xargs clang-format-19 --dry-run --Werror || exit_status=1
-list_files '(.*\.sh|run|postinst)' | xargs shellcheck || exit_status=1
+list_files '(.*\.sh|run|postinst|prerm)' | xargs shellcheck || exit_status=1
 /usr/bin/python3 -m flake8 bench tests || exit_status=1
 /usr/bin/python3 -m mypy bench tests/harness || exit_status=1
 NODE_PATH=/usr/share/nodejs /usr/bin/eslint --format unix src/console/assets || exit_status=1
 /usr/bin/tsc --project src/console || exit_status=1
 
+directories=()
+for path in "$@"; do
+  [[ -d $path ]] || path=$(dirname "$path")
+  directories+=("/${path%/}/")
+done
 configure_sanitizer_tree # The only tree that contains every source file.
 build_tree build/asan pairstore_protocol # Generates the protobuf headers.
-run-clang-tidy-19 -p build/asan -j "$JOB_COUNT" -quiet "${@:-(?<!\.pb)\.cc$}" 2>&1 |
+run-clang-tidy-22 -p build/asan -j "$JOB_COUNT" -quiet "${directories[@]}" 2>&1 |
   sed -E '/^(\[ *[0-9]+\/[0-9]+\].*|[0-9]+ warnings? generated\.|)$/d' || exit_status=1
 exit "$exit_status"

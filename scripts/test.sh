@@ -32,7 +32,7 @@ run_stage() {
       run_pytest
       ;;
     simulator)
-      configure_tree build/simulator -DPAIRSTORE_TEST_HOOKS=ON
+      configure_unity_tree build/simulator -DPAIRSTORE_TEST_HOOKS=ON
       build_tree build/simulator pairstore_simulator
       build/simulator/pairstore_simulator --seeds 0:2000 --jobs "$JOB_COUNT"
       ;;
@@ -43,7 +43,7 @@ run_stage() {
       tests/fuzz/run.sh build/asan
       ;;
     threads)
-      configure_tree build/tsan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_SANITIZERS=thread
+      configure_unity_tree build/tsan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_SANITIZERS=thread
       build_tree build/tsan pairstore append_records check_history library_test
       PAIRSTORE_BUILD_DIR=build/tsan TSAN_OPTIONS="suppressions='$PWD/tests/tsan.supp'" run_pytest \
         -k 'test_crash_takeover or test_watchdog_restarts or test_link_failure or test_library'

@@ -7,7 +7,7 @@
 namespace pairstore {
 namespace {
 
-constexpr Duration kPollInterval = std::chrono::milliseconds(100);
+constexpr Duration kRestartPollInterval = std::chrono::milliseconds(100);
 
 // Restarts one controller.
 class ControllerRestart {
@@ -59,7 +59,7 @@ class ControllerRestart {
     while (true) {
       const Status status = co_await check_redundancy();
       if (status || runtime_.get_time() >= deadline) co_return status;
-      co_await sleep_for(runtime_, kPollInterval);
+      co_await sleep_for(runtime_, kRestartPollInterval);
     }
   }
 

@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kWritesPerLookupGroup = 128;
 constexpr size_t kBlocksPerAppend = 64;
-constexpr size_t kEntriesPerScan = 16;
+constexpr size_t kOwnersPerScan = 16;
 constexpr int64_t kBudgetPerScannedEntry = 8;
 // A shorter range is zeroed at once, which bounds the number of deferred ranges in the manifest.
 constexpr uint64_t kMinDeferredBlocks = 256;
@@ -126,7 +126,7 @@ Task<Result<BlockInterval>> BlockMapWriter::zero_within_budget(BlockRange range)
          (reclaim_budget_ > 0 || rest.end - rest.begin < kMinDeferredBlocks)) {
     co_await slicer_.reserve_time(kChunkLookupCost);
     const auto scanned =
-        co_await owners_.scan(get_chunk_key_range(family_id, rest), kEntriesPerScan);
+        co_await owners_.scan(get_chunk_key_range(family_id, rest), kOwnersPerScan);
     if (!scanned) co_return forward_error(scanned);
     if (scanned->empty()) co_return BlockInterval();
     reclaim_budget_ -= kBudgetPerScannedEntry * std::ssize(*scanned);
@@ -243,7 +243,7 @@ Task<Status> BlockMapWriter::run_sweep_step(FamilyId family_id) {
   VolumeFamily& family = get_mutable_family(family_id);
   const KeyRange keys{ChunkId{family_id, family.get_sweep()->next_chunk}.get_key(),
                       ChunkId{family_id, kMaxChunkCount}.get_key()};
-  const auto scanned = co_await owners_.scan(keys, kEntriesPerScan);
+  const auto scanned = co_await owners_.scan(keys, kOwnersPerScan);
   if (!scanned) co_return forward_error(scanned);
   reclaim_budget_ -= kBudgetPerScannedEntry * std::ssize(*scanned);
   for (EntrySpan entries = *scanned; !entries.empty();) {
@@ -252,7 +252,7 @@ Task<Status> BlockMapWriter::run_sweep_step(FamilyId family_id) {
     family.advance_sweep(chunk.chunk_index + 1);
     co_await reserve_update_time();
   }
-  if (scanned->size() < kEntriesPerScan) {
+  if (scanned->size() < kOwnersPerScan) {
     record_probe("store.sweep_finished");
     family.finish_sweep();
   }

@@ -6,7 +6,7 @@ namespace pairstore {
 namespace {
 
 // An idle volume may use this much of its allowance at once.
-constexpr Duration kBurstDuration = std::chrono::milliseconds(100);
+constexpr Duration kBucketDuration = std::chrono::milliseconds(100);
 
 Duration divide_by_rate(uint64_t amount, uint64_t amount_per_second) {
   if (amount_per_second == 0) return Duration::zero();
@@ -23,7 +23,7 @@ void VolumeThrottle::submit_request(const RequestContext& context, ByteSpan payl
   }
   Bucket& bucket = buckets_[volume_id];
   if (!bucket.timer) {
-    bucket.next_dispatch_time = clock_.get_time() - kBurstDuration;
+    bucket.next_dispatch_time = clock_.get_time() - kBucketDuration;
     bucket.timer = clock_.create_timer([this, volume_id] { dispatch_due_requests(volume_id); });
   }
   bucket.requests.push_back({.context = context, .payload = copy_bytes(payload)});
@@ -44,7 +44,7 @@ void VolumeThrottle::dispatch_due_requests(VolumeId volume_id) {
     buckets_.erase(volume_id);
     return;
   }
-  bucket.next_dispatch_time = std::max(bucket.next_dispatch_time, now - kBurstDuration);
+  bucket.next_dispatch_time = std::max(bucket.next_dispatch_time, now - kBucketDuration);
   while (!bucket.requests.empty() && bucket.next_dispatch_time <= now) {
     const QueuedRequest& front = bucket.requests.front();
     bucket.next_dispatch_time += get_cost(front.context.request);
@@ -52,7 +52,7 @@ void VolumeThrottle::dispatch_due_requests(VolumeId volume_id) {
     bucket.requests.pop_front();
   }
   if (bucket.requests.empty()) {
-    bucket.timer->start(bucket.next_dispatch_time + kBurstDuration - now);
+    bucket.timer->start(bucket.next_dispatch_time + kBucketDuration - now);
   } else {
     record_probe("volume.throttled");
     bucket.timer->start(bucket.next_dispatch_time - now);

@@ -7,7 +7,7 @@
 namespace pairstore::stripes {
 namespace {
 
-constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
+constexpr Duration kRebuildRetryDelay = std::chrono::milliseconds(100);
 
 // Returns the first row that is missing from a usable disk, or row_count.
 uint32_t find_first_missing_row(const Segment& segment) {
@@ -42,7 +42,7 @@ Task<> Rebuilder::run_rebuilds() {
         co_await rebuild_segment(segment, pacer);
       }
       if (get_remaining_bytes() == 0) break;
-      co_await work_added_.wait(kRetryDelay);
+      co_await work_added_.wait(kRebuildRetryDelay);
     }
     record_probe("stripes.rebuild_finished");
     environment_.logger.log_info("rebuilt the redundancy of {} bytes in {:.1f} s", completed_bytes_,

@@ -11,7 +11,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-constexpr ClientId kClientId = 7;
+constexpr ClientId kWindowClientId = 7;
 
 auto has_range(uint64_t offset, uint32_t length) {
   return testing::AllOf(testing::Field(&HostRequest::offset, offset),
@@ -31,7 +31,7 @@ class RequestWindowTest : public testing::Test {
                            }});
   }
 
-  std::vector<HostRequest> issue_requests(ClientId client_id = kClientId) {
+  std::vector<HostRequest> issue_requests(ClientId client_id = kWindowClientId) {
     std::vector<HostRequest> headers;
     while (const auto* request = window_.issue_request(client_id, /*is_session_ready=*/true)) {
       headers.push_back(request->header);
@@ -129,7 +129,7 @@ TEST_F(RequestWindowTest, ReissuedRequestGetsANewId) {
   const HostRequest original = issue_requests().at(0);
   window_.reissue_request(*find_request(original));
   EXPECT_EQ(window_.issue_request(0, /*is_session_ready=*/false), nullptr);
-  const HostRequest reissued = issue_requests(kClientId + 1).at(0);
+  const HostRequest reissued = issue_requests(kWindowClientId + 1).at(0);
   EXPECT_THAT(reissued, has_range(512, 1024));
   EXPECT_EQ(find_request(original), nullptr);
   finish_request(reissued);

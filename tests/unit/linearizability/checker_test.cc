@@ -22,7 +22,7 @@ Operation make_read(uint64_t value, int64_t start, int64_t end) {
 }
 
 // Returns the counterexample, or an empty string if history is linearizable.
-std::string judge_history(const History& history) {
+std::string describe_violation(const History& history) {
   const std::optional<Violation> violation = find_violation(history);
   return violation ? violation->to_string() : "";
 }
@@ -73,62 +73,62 @@ History generate_history(uint64_t seed, bool has_zero_writes) {
 
 TEST(CheckerTest, AcceptsEitherOrderOfConcurrentWrites) {
   for (const uint64_t value : {1, 2}) {
-    EXPECT_EQ(judge_history({make_write(1, 0, 5), make_write(2, 1, 4), make_read(value, 6, 7)}),
-              "");
+    EXPECT_EQ(
+        describe_violation({make_write(1, 0, 5), make_write(2, 1, 4), make_read(value, 6, 7)}), "");
   }
 }
 
 TEST(CheckerTest, StaleReadHasReadableCounterexample) {
-  EXPECT_EQ(judge_history({make_write(1, 0, 1), make_write(2, 2, 3), make_read(1, 4, 5)}),
+  EXPECT_EQ(describe_violation({make_write(1, 0, 1), make_write(2, 2, 3), make_read(1, 4, 5)}),
             "volume 0 sector 0: value 2 must both precede and follow value 1: a stale read, a lost "
             "write or a write applied twice\n"
             "  [0, 1] host 0 wrote 1\n  [2, 3] host 0 wrote 2\n  [4, 5] host 0 read 1");
 }
 
 TEST(CheckerTest, RejectsLostFirstWrite) {
-  EXPECT_THAT(judge_history({make_write(1, 0, 1), make_read(kZeroValue, 2, 3)}),
+  EXPECT_THAT(describe_violation({make_write(1, 0, 1), make_read(kZeroValue, 2, 3)}),
               HasSubstr("the initial zeroes"));
 }
 
 TEST(CheckerTest, RejectsWriteAppliedTwiceAroundAnotherWrite) {
   for (const uint64_t value : {kZeroValue, uint64_t{7}}) {
     EXPECT_THAT(
-        judge_history({make_write(1, 0, 1), make_write(value, 2, 20), make_read(value, 3, 4),
-                       make_write(2, 5, 6), make_read(value, 7, 8)}),
+        describe_violation({make_write(1, 0, 1), make_write(value, 2, 20), make_read(value, 3, 4),
+                            make_write(2, 5, 6), make_read(value, 7, 8)}),
         HasSubstr("applied twice"));
   }
 }
 
 TEST(CheckerTest, RejectsValueWithoutEarlierWrite) {
-  EXPECT_THAT(judge_history({make_read(9, 0, 1)}), HasSubstr("never written"));
-  EXPECT_THAT(judge_history({make_read(9, 0, 1), make_write(9, 2, 3)}),
+  EXPECT_THAT(describe_violation({make_read(9, 0, 1)}), HasSubstr("never written"));
+  EXPECT_THAT(describe_violation({make_read(9, 0, 1), make_write(9, 2, 3)}),
               HasSubstr("before its write started"));
 }
 
 TEST(CheckerTest, RejectsRepeatedWriteValue) {
-  EXPECT_THAT(judge_history({make_write(1, 0, 1), make_write(1, 2, 3)}),
+  EXPECT_THAT(describe_violation({make_write(1, 0, 1), make_write(1, 2, 3)}),
               HasSubstr("invalid history"));
 }
 
 TEST(CheckerTest, WriteWithUnknownOutcomeAppliesAtMostOnce) {
   History history{make_write(1, 0, kUnknownOutcome), make_write(2, 1, 2), make_read(2, 3, 4)};
-  EXPECT_EQ(judge_history(history), "");
+  EXPECT_EQ(describe_violation(history), "");
   history.push_back(make_read(1, 5, 6));
   history.push_back(make_read(99, 5, kUnknownOutcome));
-  EXPECT_EQ(judge_history(history), "");
+  EXPECT_EQ(describe_violation(history), "");
   history.push_back(make_read(2, 7, 8));
-  EXPECT_NE(judge_history(history), "");
+  EXPECT_NE(describe_violation(history), "");
 }
 
-TEST(CheckerTest, JudgesEachSectorOfEachVolumeSeparately) {
+TEST(CheckerTest, ChecksEachSectorOfEachVolumeSeparately) {
   History history{make_write(1, 0, 1), make_read(kZeroValue, 2, 3)};
   history[0].sector_count = 8;
   history[1].first_sector = 8;
-  EXPECT_EQ(judge_history(history), "");
+  EXPECT_EQ(describe_violation(history), "");
   history[1].first_sector = 7;
-  EXPECT_THAT(judge_history(history), HasSubstr("volume 0 sector 7"));
+  EXPECT_THAT(describe_violation(history), HasSubstr("volume 0 sector 7"));
   history[1].volume = 1;
-  EXPECT_EQ(judge_history(history), "");
+  EXPECT_EQ(describe_violation(history), "");
 }
 
 constexpr int kRandomHistoryCount = 30'000;
@@ -151,7 +151,7 @@ TEST(CheckerTest, HasNoFalseAlarmsAndFewMissesWithZeroWrites) {
   for (int seed = 0; seed < kRandomHistoryCount; ++seed) {
     const History history = generate_history(seed, true);
     if (is_linearizable_by_search(history)) {
-      ASSERT_EQ(judge_history(history), "") << "seed " << seed;
+      ASSERT_EQ(describe_violation(history), "") << "seed " << seed;
     } else {
       ++violation_count;
       miss_count += find_violation(history) ? 0 : 1;
@@ -168,9 +168,9 @@ TEST(CheckerTest, FindsOneStaleReadAmongAMillionOperations) {
     history.push_back(make_write(value, value * 10, (value * 10) + 25));
     history.push_back(make_read(value, value * 10, (value * 10) + 35));
   }
-  EXPECT_EQ(judge_history(history), "");
+  EXPECT_EQ(describe_violation(history), "");
   history[700'001].value -= 10;
-  EXPECT_THAT(judge_history(history), HasSubstr("read 349991"));
+  EXPECT_THAT(describe_violation(history), HasSubstr("read 349991"));
 }
 
 TEST(HistoryTest, ParsesOperations) {

@@ -156,7 +156,7 @@ TEST_F(LoadHostTest, OpenLoopChargesAStallToTheRequestsThatItDelays) {
   EXPECT_THAT(statistics.timeline, Contains(testing::Field(&RequestTotals::write_count, 0)));
 }
 
-TEST_F(LoadHostTest, CheckerJudgesTheRecordedHistory) {
+TEST_F(LoadHostTest, CheckerVerifiesTheRecordedHistory) {
   const linearizability::History history = record_history(Defect::kNone);
   EXPECT_GE(history.size(), kRequestCount);
   EXPECT_FALSE(linearizability::find_violation(history));

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "dev/local_config.h"
+#include "deployment/config_generator.h"
 #include "protocol/endpoints.h"
 #include "protocol/watchdog.pb.h"
 #include "simulation/runtime/world.h"
@@ -76,7 +76,7 @@ class WatchdogTest : public testing::Test {
     }
   }
 
-  ClusterConfig config_ = create_local_config("/cluster", {}).value();
+  ClusterConfig config_ = generate_cluster_config("/cluster", {}).value();
   simulation::World world_;
   simulation::Process& process_ = world_.add_process("watchdog");
   simulation::Process& partner_ = world_.add_process("partner");
@@ -125,7 +125,7 @@ TEST_F(WatchdogTest, ReportsHangOfOneLoopAndItsEnd) {
   expect_last_report(Report::STATE_RUNNING);
 }
 
-TEST_F(WatchdogTest, ResetsOnceAndDoesNotBlameSuccessor) {
+TEST_F(WatchdogTest, ResetsOnceAndDoesNotReportSuccessorAsHung) {
   start_and_connect();
   monitor_.is_second_loop_stalled = true;
   world_.run_for(config_.settings.watchdog.reset_timeout - 100ms);
