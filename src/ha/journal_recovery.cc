@@ -110,14 +110,15 @@ Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint)
   }
 }
 
-Task<Status> merge_disk_log(Clock& clock, const Settings& settings, JournalRing& ring,
-                            ShelfReservation& reservation, const proto::MailboxRecord& record) {
+Task<Result<bool>> merge_disk_log(Clock& clock, const Settings& settings, JournalRing& ring,
+                                  ShelfReservation& reservation,
+                                  const proto::MailboxRecord& record) {
   const JournalPosition committed = decode_position(record.committed());
   const JournalPosition log_start =
       std::max(decode_position(record.disk_log_start()), ring.get_tail());
   if (!ring.contains(log_start)) {
     record_probe("recovery.gap_before_disk_log");
-    co_return Status();
+    co_return false;
   }
 
   std::deque<LogCopy> copies;
@@ -137,11 +138,16 @@ Task<Status> merge_disk_log(Clock& clock, const Settings& settings, JournalRing&
   const JournalRing& newest = std::ranges::max_element(copies, {}, [&](const LogCopy& copy) {
                                 return get_rank(copy.ring);
                               })->ring;
+  const JournalPosition scanned_head = ring.get_head();
   if (get_rank(newest) > get_rank(ring)) {
     record_probe("recovery.adopted_disk_log");
     co_await copy_chain(clock, newest, ring);
   }
-  co_return check_log_majority(record, copies);
+  if (const Status status = check_log_majority(record, copies); !status)
+    co_return forward_error(status);
+  const auto is_included = [&](const LogCopy& copy) { return ring.contains(copy.ring.get_head()); };
+  const bool includes_log = std::ranges::all_of(copies, is_included);
+  co_return (includes_log && ring.contains(scanned_head));
 }
 
 }  // namespace pairstore

@@ -238,8 +238,9 @@ void Replicator::handle_tick() {
 
 void Replicator::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> change) {
   mailbox_.update_record([&](proto::MailboxRecord& record) {
-    if (get_committed_position().offset > record.committed().offset()) {
+    if (get_committed_position().offset >= record.committed().offset()) {
       *record.mutable_committed() = encode_position(get_committed_position());
+      record.clear_fallback();
     }
     change(record);
   });

@@ -29,9 +29,18 @@ bool can_keep_mirror(const NodeContext& node, const proto::MailboxRecord& record
          decode_position(partner->journal_head()) == node.replica.get_ring().get_head();
 }
 
-// Step 4. Leaves the ring with every record that can be found after the checkpoint.
+// Since the takeover that set the fallback, every commit has gone to the disk log. Each earlier one
+// is in the disk log too, or else in the journal that the fallback names.
+bool can_use_fallback(const NodeContext& node, const proto::MailboxRecord& record) {
+  const proto::MailboxRecord::Fallback& fallback = record.fallback();
+  return record.has_fallback() && (!fallback.has_journal_id() ||
+                                   fallback.journal_id() == node.replica.journal.get_journal_id());
+}
+
+// Step 4. Leaves the ring with every record that can be found after the checkpoint. Lowers the
+// committed position of adopted if it turns out to name a record that was never committed.
 Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
-                             const proto::MailboxRecord& adopted) {
+                             proto::MailboxRecord& adopted) {
   Replica& replica = node.replica;
   const JournalPosition checkpoint = decode_position(adopted.checkpoint());
   replica.is_indexed = replica.is_indexed && has_current_journal_id(node, adopted) &&
@@ -46,14 +55,20 @@ Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
     mailbox.update_record([](proto::MailboxRecord& /*record*/) {});
     co_await mailbox.wait_until_durable();
   }
-  const Status status = co_await merge_disk_log(
+  const Result<bool> has_all_chains = co_await merge_disk_log(
       node.runtime, node.get_settings(), replica.get_ring(), mailbox.get_reservation(), adopted);
-  // The owner's own journal stands in for log disks that have been replaced.
-  if (!status && status.error().code == ErrorCode::kDataLoss &&
-      has_current_journal_id(node, adopted)) {
-    co_return Status();
+  if (!has_all_chains) {
+    // The owner's own journal stands in for log disks that have been replaced.
+    const bool is_log_redundant = has_all_chains.error().code == ErrorCode::kDataLoss &&
+                                  has_current_journal_id(node, adopted);
+    co_return is_log_redundant ? Status() : forward_error(has_all_chains);
   }
-  co_return status;
+  if (*has_all_chains && can_use_fallback(node, adopted) &&
+      !check_journal_complete(node, adopted)) {
+    record_probe("takeover.uses_fallback");
+    *adopted.mutable_committed() = adopted.fallback().committed();
+  }
+  co_return Status();
 }
 
 // Returns the position after which records must be written to the disk log before a reply may
@@ -96,6 +111,13 @@ JournalPosition write_ownership_record(const NodeContext& node, Mailbox& mailbox
     *record.mutable_disk_log_start() = encode_position(committed);
     // The former owner may have acknowledged any record up to the head.
     *record.mutable_committed() = encode_position(head);
+    if (has_lost_data || committed == head) {
+      record.clear_fallback();
+    } else if (is_in_sync(adopted) || !adopted.has_fallback()) {
+      *record.mutable_fallback()->mutable_committed() = adopted.committed();
+      if (is_in_sync(adopted))
+        record.mutable_fallback()->set_journal_id(record.partner_journal_id());
+    }
     if (has_lost_data) record.set_data_generation(adopted.data_generation() + 1);
     if (!was_owner) {
       const proto::PeerStatus* partner = node.partner.find_standby_status(adopted.epoch());
@@ -172,7 +194,7 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Ownership& owner
   Status status = co_await mailbox.adopt_record(request.observed_epoch);
   if (!status) co_return forward_error(status);
   record_probe("takeover.reserved");
-  const proto::MailboxRecord adopted = mailbox.get_record();
+  proto::MailboxRecord adopted = mailbox.get_record();
   if (adopted.epoch() > request.observed_epoch) {
     co_return make_error(ErrorCode::kUnavailable, "the pool has moved on to epoch {}",
                          adopted.epoch());

@@ -1,5 +1,6 @@
 #include "simulation/simulator/access_host.h"
 
+#include "base/test_hooks.h"
 #include "protocol/principal.h"
 
 namespace pairstore::simulation {
@@ -31,7 +32,10 @@ Task<Status> AccessHost::run_round() {
     // The earlier request failed with an unknown outcome.
     const auto query = co_await get_client().query_volumes(kVolumeName);
     if (!query) co_return forward_error(query);
-    if (!query->volumes().empty()) range_.volume_id = query->volumes(0).id();
+    if (!query->volumes().empty()) {
+      record_probe("simulator.creation_of_unknown_outcome_succeeded");
+      range_.volume_id = query->volumes(0).id();
+    }
   }
   if (range_.volume_id == 0) {
     const std::string name = kVolumeName;

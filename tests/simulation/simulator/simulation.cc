@@ -99,12 +99,17 @@ void Simulation::restore_service(const DamageBudget& damage) {
   }
 }
 
-// A takeover records the end of its journal as committed before the disk log has it. The loss of
-// that journal is then reported as a gap, but every acknowledged write must still be recovered.
+// A resync replaces the journal ID that the record's fallback names. The loss of the owner's
+// journal before its first commit is then reported as a gap, but every acknowledged write must be
+// recovered.
 bool Simulation::is_uncommitted_record_required() {
   for (size_t index = 0; index < kShelfCount; ++index) {
-    const Lsn lsn = read_stored_record(context_.cluster.get_shelf(index)).committed().lsn();
-    if (lsn != 0 && !monitor_.is_committed(lsn)) return true;
+    const proto::MailboxRecord record = read_stored_record(context_.cluster.get_shelf(index));
+    if (record.fallback().has_journal_id() &&
+        record.fallback().journal_id() != record.partner_journal_id() &&
+        !monitor_.is_committed(record.committed().lsn())) {
+      return true;
+    }
   }
   return false;
 }

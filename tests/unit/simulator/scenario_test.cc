@@ -49,6 +49,18 @@ struct Scenario {
     }
   }
 
+  void set_shelf_conditions(const DiskConditions& conditions) {
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      cluster.get_shelf(index).get_storage().get_conditions() = conditions;
+    }
+  }
+
+  void erase_journal(size_t controller_index) {
+    ASSERT_TRUE(damage.try_damage_journal(controller_index));
+    cluster.get_controller(controller_index).power_off();
+    cluster.get_controller(controller_index).get_machine().get_storage().remove_all_files();
+  }
+
   Simulation simulation;
   SimulatedCluster& cluster = simulation.get_context().cluster;
   World& world = cluster.get_world();
@@ -177,8 +189,16 @@ TEST(MutationTest, AMinorityRecordPrevailsWithoutTheMailboxWriteBack) {
 TEST(MutationTest, AFormerOwnerAnswersReadsWithoutTheOwnershipCheck) {
   expect_violation_only_with(
       Mutation::kSkipReadOwnershipCheck, "^wrong read", [](Scenario& scenario) {
-        Host& reader = *scenario.simulation.get_workload().get_hosts().front();
-        reader.get_process().freeze();
+        const std::vector<Host*>& hosts = scenario.simulation.get_workload().get_hosts();
+        for (Host* host : hosts) host->get_process().freeze();
+        // An uncommitted record on the former owner could delay the reader for ever.
+        scenario.world.run_for(100ms);
+        Host& reader = *hosts.front();
+        for (Host* writer : std::span(hosts).subspan(1)) {
+          scenario.network.set_two_way_cut(writer->get_process().get_machine(),
+                                           scenario.owner.get_machine(), true);
+          writer->get_process().resume();
+        }
         scenario.network.set_two_way_cut(reader.get_process().get_machine(),
                                          scenario.partner.get_machine(), true);
         scenario.cluster.set_pair_link_cut(true);
@@ -257,9 +277,7 @@ TEST(ScenarioTest, AStaleMirrorStaysOfflineAndTheDiskLogRecoversEveryWrite) {
     // Without a checkpoint, only the partner has the records before the disk log.
     scenario.set_checkpoints_blocked(true);
     scenario.world.run_for(3s);
-    ASSERT_TRUE(scenario.damage.try_damage_journal(0));
-    scenario.owner.power_off();
-    scenario.owner.get_machine().get_storage().remove_all_files();
+    scenario.erase_journal(0);
     scenario.set_checkpoints_blocked(false);
     scenario.world.run_for(5s);
     EXPECT_EQ(scenario.cluster.find_owner(), std::nullopt);
@@ -277,17 +295,91 @@ TEST(ScenarioTest, PowerLossOfBothControllersNeedsAcceptDataLoss) {
   });
 }
 
+TEST(ScenarioTest, ASessionExpiresBeforeTheReplyToAVolumeCreationArrives) {
+  Profile profile{.may_expire_sessions = true};
+  profile.cluster.config.settings.session.expiry = 2s;
+  Simulation simulation(profile);
+  SimulatedCluster& cluster = simulation.get_context().cluster;
+  World& world = cluster.get_world();
+  Process& host = simulation.get_workload().get_hosts().back()->get_process();
+  SimulatedController& owner = cluster.get_controller(0);
+  for (Host* other : simulation.get_workload().get_hosts()) other->get_process().freeze();
+  host.resume();
+  const uint64_t sector_count = owner.get_status().provisioned_sector_count();
+  ASSERT_TRUE(world.run_until(
+      [&] { return owner.get_status().provisioned_sector_count() > sector_count; }));
+  host.freeze();
+  world.get_network().reset_connections(host.get_machine(), owner.get_machine());
+  world.run_for(3s);
+  for (Host* other : simulation.get_workload().get_hosts()) other->get_process().resume();
+  world.run_for(3s);
+  RunResult result = simulation.finish_run();
+  EXPECT_EQ(result.violation, std::nullopt);
+  EXPECT_EQ(result.probe_counts["simulator.creation_of_unknown_outcome_succeeded"], 1);
+}
+
+// The owner restarts with unacknowledged records that the partner lacks, and loses its journal
+// before they reach the disk log.
+void lose_journal_after_restarts(Scenario& scenario, Duration link_outage, int restart_count = 1) {
+  scenario.cluster.set_pair_link_cut(true);
+  scenario.run_burst(link_outage);
+  for (size_t index = 0; index < kShelfCount; ++index)
+    scenario.cut_path_to_shelf(scenario.owner, index);
+  scenario.run_burst(50ms);
+  scenario.owner.kill();
+  scenario.partner.kill();
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    scenario.network.reset_connections(scenario.owner.get_machine(),
+                                       scenario.cluster.get_shelf(index).get_machine());
+  }
+  scenario.network.restore_all_links();
+  for (int count = 0; count < restart_count; ++count) {
+    scenario.owner.start();
+    scenario.run_until_probe("takeover.record_written");
+    scenario.owner.kill();
+  }
+  scenario.erase_journal(0);
+}
+
+TEST(ScenarioTest, UnacknowledgedRecordsOfARestartedOwnerAreNoGap) {
+  expect_pass_with_probe("takeover.uses_fallback", [](Scenario& scenario) {
+    lose_journal_after_restarts(scenario, /*link_outage=*/700ms, /*restart_count=*/2);
+  });
+}
+
+TEST(ScenarioTest, UnacknowledgedRecordsOfARestartedOwnerAreNoGapWithAStaleMirror) {
+  expect_pass_with_probe("takeover.uses_fallback", [](Scenario& scenario) {
+    lose_journal_after_restarts(scenario, /*link_outage=*/3s);
+  });
+}
+
 TEST(ScenarioTest, AGapOverUnacknowledgedRecordsLosesNoAcknowledgedWrite) {
   expect_pass_with_probe("simulator.gap_without_data_loss", [](Scenario& scenario) {
     scenario.cluster.set_pair_link_cut(true);
     scenario.run_burst(900ms);
     scenario.owner.kill();
     scenario.partner.kill();
+    scenario.cluster.set_pair_link_cut(false);
+    scenario.set_shelf_conditions(
+        {.write_failure_probability = 1, .failing_path_substring = "log"});
     scenario.owner.start();
-    scenario.run_until_probe("takeover.record_written");
-    ASSERT_TRUE(scenario.damage.try_damage_journal(0));
-    scenario.owner.kill();
-    scenario.owner.get_machine().get_storage().remove_all_files();
+    scenario.run_until_probe("takeover.serving");
+    scenario.network.set_all_conditions({.window_size = 4 * kKiB});  // Slows the resync.
+    scenario.partner.start();
+    scenario.run_until_probe("mirror.resync_accepted");
+    scenario.partner.kill();
+    scenario.erase_journal(0);
+    scenario.set_shelf_conditions({});
+    scenario.network.set_all_conditions({});
+  });
+}
+
+TEST(ScenarioTest, OnlyTheFormerMirrorShowsThatRecordsWereUnacknowledged) {
+  expect_pass_with_probe("simulator.accepted_data_loss", [](Scenario& scenario) {
+    scenario.damage = DamageBudget({.fault_mode = FaultMode::kDisaster});
+    lose_journal_after_restarts(scenario, /*link_outage=*/700ms);
+    ASSERT_TRUE(scenario.damage.try_damage_journal(1));
+    scenario.partner.power_off();
   });
 }
 
