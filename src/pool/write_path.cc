@@ -223,6 +223,7 @@ Status WritePath::make_session_space(CredentialId credential_id) {
                       "pool {} has its limit of {} sessions; raise session.max_count",
                       pool_.get_pool().name, settings.session.max_count);
   }
+  record_probe("sessions.evicted");
   expire_session(oldest->first);
   return {};
 }

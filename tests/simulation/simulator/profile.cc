@@ -82,8 +82,9 @@ Profile generate_profile(uint64_t seed) {
     profile.may_expire_sessions = random.draw_bool(0.2);
   }
   if (profile.may_expire_sessions) {
+    // The catalog and access hosts use up to four sessions, so the lower limit causes evictions.
     config.settings.session = {.expiry = config.settings.detection.host_timeout,
-                               .max_count = profile.host_count + 5};
+                               .max_count = profile.host_count + random.choose_value({3, 5})};
   }
   PAIRSTORE_CHECK(validate_cluster_config(config));
   return profile;

@@ -33,6 +33,7 @@ TEST(SeedTest, RandomFaultsReachTheRareBranches) {
                                             "owner.reservation_conflict",
                                             "recovery.adopted_disk_log",
                                             "recovery.gap_before_disk_log",
+                                            "sessions.evicted",
                                             "sessions.expired",
                                             "sessions.fenced",
                                             "shelf.mailbox_rewritten",
