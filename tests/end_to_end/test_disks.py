@@ -142,19 +142,26 @@ def test_added_disks_take_over_from_a_failed_disk(cluster, pool):
 
 
 def test_added_disks_hold_a_larger_capacity(unstarted_cluster, start_gateway):
+    def make_chunk(pass_index, index):
+        return random.Random(f"{pass_index} {index}").randbytes(MIB)
+
     cluster = unstarted_cluster.start(pool_size="64M")
     pool = FilledPool(cluster, start_gateway)
     config = cluster.config_path.read_text().replace("per_shelf = 2", "per_shelf = 8", 1)
-    cluster.config_path.write_text(config.replace('capacity = "64M"', 'capacity = "512M"', 1))
+    cluster.config_path.write_text(config.replace('capacity = "64M"', 'capacity = "265M"', 1))
     assert "lower capacity" in cluster.run("disk", "add", pool.name, expected_status=1).stderr
-    cluster.config_path.write_text(config.replace('capacity = "64M"', 'capacity = "256M"', 1))
+    cluster.config_path.write_text(config.replace('capacity = "64M"', 'capacity = "264M"', 1))
     cluster.run("disk", "add", pool.name)
     cluster.stop()
     cluster.run_dev("up")
-    handle = start_gateway(cluster.create_volume("large", size="208M")).connect("large")
-    for index in range(208):
-        handle.pwrite(CONTENTS[:MIB], index * MIB)
-    wait_until(lambda: pool.get_status()["used_bytes"] == len(CONTENTS) + 208 * MIB)
+    handle = start_gateway(cluster.create_volume("large", size="216M")).connect("large")
+    # The pool is exactly full, and three passes write more than its data columns hold.
+    for pass_index in range(3):
+        for index in range(216):
+            handle.pwrite(make_chunk(pass_index, index), index * MIB)
+    cluster.wait_for_pools("pair0-a", used_bytes=264 * MIB, journal_used_bytes=0)
+    assert all(handle.pread(MIB, index * MIB) == make_chunk(2, index) for index in range(216))
+    assert all(pool.get_disk(pool.get_disk_name(0, slot))["used_bytes"] > 0 for slot in range(8))
     pool.verify_contents()
 
 
