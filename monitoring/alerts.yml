@@ -82,6 +82,13 @@ groups:
         annotations:
           summary: "{{ $labels.pool }} is {{ $value | humanizePercentage }} full."
 
+      - alert: PairstoreDataUnprotected
+        expr: max by (job, pair, pool) (pairstore_pool_unprotected_bytes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pool }} would lose data with one more disk."
+
       - alert: PairstoreDataDamaged
         expr: max by (job, pair, pool) (pairstore_pool_lost_rows) > 0
         labels: {severity: critical}

@@ -217,6 +217,20 @@ tests:
             exp_annotations:
               summary: "p is 85% full."
 
+  - name: data is written without parity
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_unprotected_bytes{pool="p"}
+        values: 0x4 4096x4
+    alert_rule_test:
+      - {alertname: PairstoreDataUnprotected, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreDataUnprotected
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "p would lose data with one more disk."
+
   - name: a scrub finds lost rows
     interval: 1m
     input_series:

@@ -88,6 +88,7 @@ Json describe_pool(const PoolView& view) {
           {"capacity_bytes", pool.capacity_bytes},
           {"nearly_full", reply.used_bytes() > pool.capacity_bytes * kNearlyFullPercent / 100},
           {"degraded_bytes", reply.degraded_bytes()},
+          {"unprotected_bytes", redundancy.unprotected_bytes()},
           {"failed_disk_count", std::ranges::count(redundancy.disks(), false, is_disk_in_service)},
           {"rebuild", describe_progress(redundancy.has_rebuild(), redundancy.rebuild())},
           {"scrub", describe_progress(redundancy.has_scrub(), redundancy.scrub())},

@@ -50,6 +50,10 @@ void append_pool_notes(const Json& pool, Table& notes) {
         "Over {}% used: writes fail when it is full; trim or delete volumes or snapshots",
         kNearlyFullPercent));
   }
+  if (pool["unprotected_bytes"] != 0) {
+    add_note(format_rounded_size(pool["unprotected_bytes"]) +
+             " of data has no parity, and would be lost with one more disk");
+  }
   if (pool["degraded_bytes"] != 0) {
     add_note(format_rounded_size(pool["degraded_bytes"]) +
              " of data has reduced redundancy; see `pairstore disk list`");

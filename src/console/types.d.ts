@@ -45,6 +45,7 @@ interface Pool {
   capacity_bytes: number;
   nearly_full: boolean;
   degraded_bytes: number;
+  unprotected_bytes: number;
   failed_disk_count: number;
   lost_row_count: number;
   rebuild: Progress | null;

@@ -9,8 +9,11 @@ constexpr uint64_t kMinFreeSegments = kStreamCount + 1;
 // The unwritten parts of open segments and of partly collected ones count as free space, but a new
 // owner cannot use them.
 constexpr uint64_t kPartialSegments = kStreamCount + 2;
-// Narrow segments hold less. Above this share of all segments, they would make collection too slow.
-constexpr double kMaxOccupancyForNarrowSegments = 0.8;
+// Narrow segments hold less, so a width is used only until live blocks fill this share of all
+// segments. Full parity stops early, which leaves the space that single parity needs
+// (journal/0200).
+constexpr std::array kMaxOccupancyByWidth{std::pair(SegmentWidth::kAvailableDisks, 0.5),
+                                          std::pair(SegmentWidth::kSingleParity, 0.85)};
 // Garbage is collected beyond this multiple of the live blocks even if space is plentiful. That
 // copies almost nothing, and keeps the disk files of a nearly empty pool sparse.
 constexpr uint64_t kMaxSpaceAmplification = 4;
@@ -63,11 +66,12 @@ SpacePlan plan_space(const SegmentArray& array, const Occupancy& occupancy,
       estimate_checkpoint_blocks(demand.batch_blocks, plan);
 
   // Collected space is writable only after the commit, so the reserve must hold the next batch and
-  // what is moved along with it.
+  // what is moved along with it, also after the loss of a shelf has closed the open segments.
   const uint64_t total_blocks = occupancy.segment_count * segment_blocks;
   const uint64_t next_batch_blocks = estimate_checkpoint_blocks(demand.next_batch_blocks, plan);
   const uint64_t reserve =
-      next_batch_blocks + ((plan.min_free_segments + kPartialSegments + 1) * segment_blocks);
+      next_batch_blocks +
+      ((plan.min_free_segments + kPartialSegments + kStreamCount + 1) * segment_blocks);
   const uint64_t move_reserve =
       std::min(3 * next_batch_blocks,
                subtract_saturating(total_blocks, occupancy.live_blocks + reserve) / 4);
@@ -83,20 +87,23 @@ SpacePlan plan_space(const SegmentArray& array, const Occupancy& occupancy,
 SpacePlan plan_checkpoint_space(const SegmentLog& log, const SpaceDemand& demand) {
   const SegmentArray& array = log.get_array();
   const Occupancy occupancy = measure_occupancy(log);
-  const uint64_t narrow_blocks = array.get_new_segment_capacity(SegmentWidth::kAvailableDisks);
-  SpacePlan plan = plan_space(array, occupancy, demand, SegmentWidth::kAvailableDisks);
-  if (narrow_blocks == array.get_new_segment_capacity(SegmentWidth::kAllDisks)) return plan;
-
-  const uint64_t spare_segments =
-      subtract_saturating(array.get_free_segment_count(), plan.min_free_segments + kStreamCount);
-  if (spare_segments * narrow_blocks < estimate_checkpoint_blocks(demand.batch_blocks, plan) ||
-      occupancy.live_segments >
-          kMaxOccupancyForNarrowSegments * static_cast<double>(occupancy.segment_count)) {
-    return plan_space(array, occupancy, demand, SegmentWidth::kAllDisks);
+  const uint64_t wide_blocks = array.get_new_segment_capacity(SegmentWidth::kAllDisks);
+  for (const auto& [width, max_occupancy] : kMaxOccupancyByWidth) {
+    const uint64_t narrow_blocks = array.get_new_segment_capacity(width);
+    // The width still matters if a disk fails before the transaction creates its segments.
+    if (narrow_blocks == wide_blocks) return plan_space(array, occupancy, demand, width);
+    if (occupancy.live_segments > max_occupancy * static_cast<double>(occupancy.segment_count))
+      continue;
+    SpacePlan plan = plan_space(array, occupancy, demand, width);
+    const uint64_t spare_segments =
+        subtract_saturating(array.get_free_segment_count(), plan.min_free_segments + kStreamCount);
+    if (spare_segments * narrow_blocks < estimate_checkpoint_blocks(demand.batch_blocks, plan))
+      continue;
+    // The blocks of a fuller wide segment would take about as much space in narrow ones.
+    plan.max_victim_live_blocks = narrow_blocks * 7 / 8;
+    return plan;
   }
-  // The blocks of a fuller wide segment would take about as much space in narrow ones.
-  plan.max_victim_live_blocks = narrow_blocks * 7 / 8;
-  return plan;
+  return plan_space(array, occupancy, demand, SegmentWidth::kAllDisks);
 }
 
 SpacePlan plan_reclaim_space(const SegmentLog& log, const SpaceDemand& demand) {

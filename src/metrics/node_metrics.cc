@@ -58,6 +58,8 @@ void add_disk_metrics(const PoolLocator& pool, const proto::RedundancyStatus& re
     metrics.add_gauge("pool_task_completed_bytes", "Progress of the running rebuild or scrub.",
                       progress->completed_bytes(), {{"task", task}});
   }
+  metrics.add_gauge("pool_unprotected_bytes", "Data that one more disk loss would destroy.",
+                    redundancy.unprotected_bytes());
   metrics.add_gauge("pool_lost_rows", "Stripe rows that the last scrub could not repair.",
                     redundancy.lost_row_count());
 }

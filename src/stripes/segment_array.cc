@@ -184,6 +184,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     proto::RedundancyStatus status;
     status.set_data_column_count(kShelfMajority * table_.get_geometry().columns_per_shelf);
     status.set_parity_column_count(table_.get_geometry().columns_per_shelf);
+    if (get_degraded_bytes() > 0) status.set_unprotected_bytes(table_.count_unprotected_bytes());
     add_disk_statuses(status);
     if (const uint64_t remaining_bytes = rebuilder_.get_remaining_bytes(); remaining_bytes > 0) {
       status.mutable_rebuild()->set_completed_bytes(rebuilder_.get_completed_bytes());

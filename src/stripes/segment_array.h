@@ -81,6 +81,7 @@ static_assert(FixedLayout<SegmentDescriptor> && sizeof(SegmentDescriptor) == 96)
 // The widths differ only while disks are unavailable.
 enum class SegmentWidth : uint8_t {
   kAvailableDisks,  // Fewer data columns and full parity: 2+2 with one of three shelves down.
+  kSingleParity,    // The most data columns that leave one parity column available: 3+1.
   kAllDisks,        // Full capacity. The columns of unavailable disks are rebuilt later.
 };
 

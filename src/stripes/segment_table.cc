@@ -26,12 +26,19 @@ void SegmentTable::apply_invalidations(Segment& segment) const {
 
 std::vector<uint16_t> SegmentTable::choose_disks(SegmentWidth width) const {
   const DiskMask usable_disks = disks_.get_usable_disks();
-  std::vector<uint16_t> all_disks = allocator_.choose_disks(usable_disks);
-  std::vector<uint16_t> narrow_disks = all_disks;
-  std::erase_if(narrow_disks, [&](uint16_t disk_index) { return !usable_disks[disk_index]; });
-  const bool is_narrow = width == SegmentWidth::kAvailableDisks &&
-                         narrow_disks.size() >= kShelfMajority * geometry_.columns_per_shelf;
-  return is_narrow ? narrow_disks : all_disks;
+  std::vector<uint16_t> disk_indexes = allocator_.choose_disks(usable_disks);
+  const auto is_missing = [&](uint16_t disk_index) { return !usable_disks[disk_index]; };
+  const size_t usable_count = disk_indexes.size() - std::ranges::count_if(disk_indexes, is_missing);
+  const size_t full_data_column_count = kShelfMajority * geometry_.columns_per_shelf;
+  // The parity count is fixed, so each disk that is left out costs one data column.
+  if (width == SegmentWidth::kAvailableDisks && usable_count >= full_data_column_count) {
+    std::erase_if(disk_indexes, is_missing);
+  } else if (const auto missing = std::ranges::find_if(disk_indexes, is_missing);
+             width == SegmentWidth::kSingleParity && usable_count == full_data_column_count &&
+             missing != disk_indexes.end()) {
+    disk_indexes.erase(missing);
+  }
+  return disk_indexes;
 }
 
 uint32_t SegmentTable::get_new_data_column_count(SegmentWidth width) const {
@@ -139,6 +146,21 @@ uint64_t SegmentTable::get_degraded_bytes() const {
     total_bytes += segment->get_data_bytes(segment->row_count - complete_row_count);
   }
   return degraded_bytes_.emplace(total_bytes);
+}
+
+uint64_t SegmentTable::count_unprotected_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [segment_id, segment] : segments_) {
+    std::array<uint32_t, kMaxColumnCount> row_counts{};
+    for (size_t column = 0; column < segment->column_count; ++column) {
+      if (segment->disks[column]->record.is_failed != 0) continue;
+      row_counts[column] = segment->columns[column].valid_row_count;
+    }
+    std::ranges::sort(row_counts, std::greater());
+    total_bytes +=
+        segment->get_data_bytes(segment->row_count - row_counts[segment->data_column_count]);
+  }
+  return total_bytes;
 }
 
 }  // namespace pairstore::stripes

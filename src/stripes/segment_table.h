@@ -37,6 +37,8 @@ class SegmentTable {
 
   // Returns the data in rows that lack a column. The result is cached.
   [[nodiscard]] uint64_t get_degraded_bytes() const;
+  // Returns the data in rows that have no spare column, not even on an unavailable disk.
+  [[nodiscard]] uint64_t count_unprotected_bytes() const;
   // Must follow every change of a segment's row_count or valid_row_count.
   void handle_row_count_change() { degraded_bytes_.reset(); }
 

@@ -17,6 +17,8 @@ const RULES = [
     pool.state === "online" && !pool.takeover_possible && pool.takeover_obstacle)],
   ["critical", "Data damaged", ({ pools }) => pools.map((pool) =>
     pool.lost_row_count > 0 && `${pool.name} has ${pool.lost_row_count} unrepairable rows`)],
+  ["critical", "Data unprotected", ({ pools }) => pools.map((pool) => pool.unprotected_bytes > 0 &&
+    `${pool.name} has ${formatSize(pool.unprotected_bytes)} without parity`)],
   ["warning", "Owner unreachable", ({ pools }) => pools.map((pool) =>
     pool.owner_unreachable && `${pool.current_owner} is running, but does not answer the manager`)],
   ["warning", "Mirror not in sync", ({ pools }) => pools.map((pool) =>

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/disks.pb.h"
 #include "unit/log_store/log_store_fixture.h"
 
 namespace pairstore {
@@ -88,6 +89,32 @@ TEST_F(LogStoreSpaceTest, FullPoolIsOverwrittenWithAShelfDown) {
   disks_.set_shelf_available(0, false);
   reopen_store();
   expect_model_contents();
+}
+
+TEST_F(LogStoreSpaceTest, NearlyFullPoolSurvivesADiskLossAfterWritesWithAShelfDown) {
+  constexpr BlockRange kRange{1, 0, kCapacityBlocks * 8 / 10};
+  write_blocks(list_blocks(kRange));
+  overwrite_randomly(kRange, 100);
+  disks_.set_shelf_available(1, false);
+  for (int round = 0; round < 200; ++round) {
+    overwrite_randomly(kRange, 1);
+    ASSERT_EQ(store_->get_disk_manager().get_redundancy_status().unprotected_bytes(), 0) << round;
+  }
+  disks_.replace_disk({0, 0});
+  disks_.set_shelf_available(1, true);
+  wait_for_redundancy();
+  expect_consistent_store();
+}
+
+TEST_F(LogStoreSpaceTest, ShelfLossBeforeTheFirstAppendLeavesParity) {
+  write_blocks(list_blocks({1, 0, 500}));
+  reopen_store();  // The checkpoint now starts by reading tree pages.
+  const MemoryDiskArray::Block block = make_test_block(1);
+  const CheckpointBatch batch{.zeroed_ranges = {{1, 0, 10}}, .writes = {{1, 10, block.data()}}};
+  Task<Result<std::string>> checkpoint = store_->write_checkpoint(batch);
+  disks_.set_shelf_available(1, false);
+  ASSERT_TRUE(bed_.run_task(std::move(checkpoint)));
+  EXPECT_EQ(store_->get_disk_manager().get_redundancy_status().unprotected_bytes(), 0);
 }
 
 TEST_F(LogStoreSpaceTest, FullPoolOfScatteredBlocksIsRefilledAfterTrimsAndDeletes) {

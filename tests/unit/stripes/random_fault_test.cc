@@ -58,7 +58,8 @@ class RandomFaultTest : public SegmentArrayFixture,
   }
 
   void run_checkpoint_with_fault(size_t shelf_index) {
-    const auto width = random_() % 2 == 0 ? SegmentWidth::kAllDisks : SegmentWidth::kAvailableDisks;
+    const auto width = std::array{SegmentWidth::kAllDisks, SegmentWidth::kSingleParity,
+                                  SegmentWidth::kAvailableDisks}[random_() % 3];
     Task<Status> attempt = try_commit_blocks(random_() % 250, width);
     run_random_events();
     inject_fault(shelf_index);

@@ -83,6 +83,27 @@ TEST_F(StripeWriteTest, ShelfRestartBeforeTheSyncFailsTheFlush) {
   EXPECT_FALSE(bed_.run_task(std::move(attempt)));
 }
 
+TEST_F(StripeWriteTest, SingleParityWritesAreDegradedButSurviveADiskLoss) {
+  disks_.set_shelf_available(0, false);
+  EXPECT_EQ(array_->get_new_segment_capacity(SegmentWidth::kSingleParity), 3 * kRowsPerExtent);
+  commit_blocks(600, SegmentWidth::kSingleParity);
+  EXPECT_GE(array_->get_degraded_bytes(), 600 * kBlockSize);
+  EXPECT_EQ(array_->get_redundancy_status().unprotected_bytes(), 0);
+  disks_.set_disk_available({1, 0}, false);
+  expect_all_blocks_readable();
+}
+
+TEST_F(StripeWriteTest, OnlyDataWithoutStoredParityIsUnprotected) {
+  commit_blocks(600);
+  disks_.set_shelf_available(0, false);
+  EXPECT_EQ(array_->get_redundancy_status().unprotected_bytes(), 0);
+  commit_blocks(99, SegmentWidth::kAllDisks);
+  EXPECT_EQ(array_->get_redundancy_status().unprotected_bytes(), 100 * kBlockSize);
+  disks_.set_shelf_available(0, true);
+  wait_for_rebuild();
+  EXPECT_EQ(array_->get_redundancy_status().unprotected_bytes(), 0);
+}
+
 TEST_F(StripeWriteTest, WritesWithOneShelfDownSurviveTheLossOfAnother) {
   disks_.set_shelf_available(0, false);
   EXPECT_EQ(array_->get_new_segment_capacity(SegmentWidth::kAvailableDisks), 2 * kRowsPerExtent);
