@@ -1,1 +1,1 @@
-pairstore_add_library(encryption pairstore_io OpenSSL::Crypto)
+pairstore_add_library(encryption pairstore_io OpenSSL::Crypto PkgConfig::gcrypt)

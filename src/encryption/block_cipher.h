@@ -1,7 +1,10 @@
 #pragma once
 
-#include "encryption/cipher_context.h"
+#include <optional>
+
 #include "encryption/pool_key.h"
+
+struct gcry_cipher_handle;
 
 namespace pairstore {
 
@@ -23,8 +26,11 @@ class BlockCipher {
   void decrypt_blocks(VolumeId lineage_id, uint64_t first_block, MutableByteSpan blocks);
 
  private:
-  std::optional<CipherContext> encryptor_;
-  std::optional<CipherContext> decryptor_;
+  void set_tweak(VolumeId lineage_id, uint64_t block_index);
+  void encrypt_block(ByteSpan plaintext, MutableByteSpan ciphertext);
+
+  // From libgcrypt, whose XTS uses the vector AES instructions, unlike that of OpenSSL 3.0.
+  std::shared_ptr<gcry_cipher_handle> cipher_;
 };
 
 }  // namespace pairstore
