@@ -29,7 +29,15 @@ class HostGroup {
 
     std::vector<size_t> pool_of_host;
     for (uint32_t index = 0; index < workload_.host_count; ++index) {
-      Worker& worker = workers_[index % workers_.size()];
+      const PoolLocator& pool = volumes_[index % volumes_.size()].description.pool;
+      pool_of_host.push_back(pool.pool_index * pool.cluster->pairs.size() + pool.pair_index);
+    }
+    rate_shares_ =
+        compute_host_shares(pool_of_host, workload_.is_skewed && workload_.is_open_loop());
+
+    for (uint32_t index = 0; index < workload_.host_count; ++index) {
+      Worker& worker = *std::ranges::min_element(workers_, {}, &Worker::rate_share);
+      worker.rate_share += rate_shares_[index];
       LoadVolume& volume = volumes_[index % volumes_.size()];
       const PoolLocator& pool = volume.description.pool;
       // One host per volume is enough to report that its pool stalls.
@@ -40,9 +48,7 @@ class HostGroup {
       worker.hosts.emplace_back(
           context, index, volume,
           create_volume_client(*worker.runtime, pools, pool, volume.description.id));
-      pool_of_host.push_back(pool.pool_index * pool.cluster->pairs.size() + pool.pair_index);
     }
-    rate_shares_ = compute_host_shares(pool_of_host, workload_.is_skewed);
     return {};
   }
 
@@ -71,6 +77,7 @@ class HostGroup {
     std::unique_ptr<UringRuntime> runtime;
     LoadStatistics statistics;
     std::deque<LoadHost> hosts;
+    double rate_share = 0;
   };
 
   void add_volume(const VolumeDescription& description, HistoryFile& history) {

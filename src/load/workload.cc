@@ -15,7 +15,7 @@ constexpr Duration kMinInterval = std::chrono::milliseconds(1);
 constexpr uint64_t kClosedLoopQueueDepth = 32;
 constexpr uint64_t kOpenLoopQueueDepth = 256;
 constexpr uint64_t kDefaultHostsPerVolume = 4;
-constexpr uint32_t kMaxDefaultThreadCount = 4;
+constexpr uint32_t kMaxDefaultThreadCount = 8;
 
 }  // namespace
 
