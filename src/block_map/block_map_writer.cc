@@ -143,9 +143,7 @@ Task<Result<BlockInterval>> BlockMapWriter::zero_within_budget(BlockRange range)
 }
 
 Task<Status> BlockMapWriter::write_blocks(std::vector<BlockWrite> writes) {
-  std::ranges::sort(writes, {}, [](const BlockWrite& write) {
-    return std::pair(write.volume_id, write.block_index);
-  });
+  std::ranges::sort(writes, {}, [](const BlockWrite& write) { return write.get_key(); });
   const auto groups =
       split_writes(writes, kWritesPerLookupGroup, std::mem_fn(&BlockWrite::volume_id));
   for (const std::span<const BlockWrite> group : groups) {

@@ -90,12 +90,13 @@ Task<Status> Checkpointer::checkpoint_oldest_generation() {
 }
 
 Task<Bytes> Checkpointer::assemble_partial_blocks(CheckpointBatch& batch) {
-  const auto block_count = static_cast<size_t>(std::ranges::count_if(
-      batch.writes, [](const BlockWrite& write) { return write.data == nullptr; }));
-  Bytes blocks(block_count * kBlockSize);
+  const auto partial_writes = std::ranges::partition(
+      batch.writes, [](const BlockWrite& write) { return write.data != nullptr; });
+  // The batch is in hash table order, which differs between runs.
+  std::ranges::sort(partial_writes, {}, &BlockWrite::get_key);
+  Bytes blocks(partial_writes.size() * kBlockSize);
   size_t assembled_count = 0;
-  for (BlockWrite& write : batch.writes) {
-    if (write.data != nullptr) continue;
+  for (BlockWrite& write : partial_writes) {
     co_await condition_.wait_until([this] { return pending_read_count_ < kMaxPendingReadCount; });
     const auto block = std::span(blocks).subspan(assembled_count++ * kBlockSize, kBlockSize);
     ++pending_read_count_;

@@ -38,6 +38,8 @@ struct BlockWrite {
   uint64_t block_index;
   // kBlockSize bytes. Null if a partial write met an unreadable block, which stays unreadable.
   const std::byte* data;
+
+  [[nodiscard]] std::pair<VolumeId, uint64_t> get_key() const { return {volume_id, block_index}; }
 };
 
 // The changes since the previous checkpoint, applied in the order of the members.
