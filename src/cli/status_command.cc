@@ -1,6 +1,8 @@
 #include <absl/time/clock.h>
 #include <unistd.h>
 
+#include <map>
+
 #include "admin/status_report.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -69,6 +71,25 @@ void append_pool_notes(const Json& pool, Table& notes) {
   }
 }
 
+// The notes come last, so they stay visible when the tables of a large cluster scroll away.
+void append_node_notes(const Json& report, Table& notes) {
+  std::map<Json, Json> link_states;  // Of the running controllers, by name.
+  for (const Json& node : report["controllers"]) {
+    if (node["watchdog"] == "down") {
+      notes.push_back({node["name"], "Its watchdog is silent, so a crash would be detected late"});
+    }
+    if (node["state"] != "up") continue;
+    link_states[node["name"]] = node["link"];
+    const auto partner = link_states.find(node["partner"]);
+    if (partner != link_states.end() && (node["link"] == "down" || partner->second == "down")) {
+      notes.push_back({node["pair"], "The pair link is down"});
+    }
+  }
+  for (const Json& node : report["shelves"]) {
+    if (node["state"] == "down") notes.push_back({node["name"], "The shelf is down"});
+  }
+}
+
 void print_report(const Json& report) {
   Table nodes{{"NODE", "STATE", "PARTNER", "LINK", "WATCHDOG"}};
   for (const Json& node : report["controllers"]) {
@@ -77,6 +98,7 @@ void print_report(const Json& report) {
   for (const Json& node : report["shelves"]) nodes.push_back({node["name"], node["state"]});
   Table pools{{"POOL", "STATE", "HOME", "OWNER", "EPOCH", "MIRROR", "TAKEOVER", "JOURNAL", "USED"}};
   Table notes;
+  append_node_notes(report, notes);
   for (const Json& pool : report["pools"]) {
     const bool has_usage = pool["state"] == "online" && !pool["owner_unreachable"].get<bool>();
     const bool has_record = pool["epoch"] != 0;

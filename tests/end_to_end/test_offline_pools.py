@@ -33,7 +33,8 @@ def test_link_failure_causes_no_takeover(cluster, workload):
         assert pool["current_owner"] == pool["home_owner"]
         assert not pool["takeover_possible"]
     assert cluster.get_node("pair0-a")["link"] == "down"
-    assert "Takeover is not possible" in cluster.run("status").stdout
+    report = cluster.run("status").stdout
+    assert "Takeover is not possible" in report and "The pair link is down" in report
 
     cluster.run_dev("heal-link", "pair0")
     cluster.wait_for_pools(mirror_state="in_sync", takeover_possible=True)

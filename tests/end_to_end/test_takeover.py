@@ -52,6 +52,7 @@ def test_watchdog_alert_causes_takeover(cluster, workload, fault):
 def test_takeover_without_watchdog(cluster, workload, fault):
     cluster.run_dev("kill", "pair0-a-watchdog")
     wait_until(lambda: cluster.get_node("pair0-a")["watchdog"] == "down")
+    assert "Its watchdog is silent" in cluster.run("status").stdout
     cluster.run_dev(fault, "pair0-a")
     workload.verify_contents()
     assert workload.get_longest_pause_seconds() < MAX_PAUSE_SECONDS

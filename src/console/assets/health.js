@@ -13,8 +13,13 @@ const RULES = [
     pool.state === "offline" && pool.reason)],
   ["critical", "Checkpoints fail", ({ pools }) => pools.map((pool) =>
     pool.state === "online" && pool.checkpoint_obstacle)],
-  ["critical", "Takeover impossible", ({ pools }) => pools.map((pool) =>
-    pool.state === "online" && !pool.takeover_possible && pool.takeover_obstacle)],
+  ["critical", "Takeover impossible", ({ pools, controllers }) => pools
+    .filter((pool) => pool.state === "online" && !pool.takeover_possible)
+    .flatMap((pool) => [
+      controllers.every(({ state, link }) => state === "up" && link === "down") &&
+        "the pair link is down",
+      pool.takeover_obstacle,
+    ])],
   ["critical", "Data damaged", ({ pools }) => pools.map((pool) =>
     pool.lost_row_count > 0 && `${pool.name} has ${pool.lost_row_count} unrepairable rows`)],
   ["critical", "Data unprotected", ({ pools }) => pools.map((pool) => pool.unprotected_bytes > 0 &&
