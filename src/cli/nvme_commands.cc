@@ -7,6 +7,7 @@
 #include "client/cluster_client.h"
 #include "config/topology.h"
 #include "nvme/identifiers.h"
+#include "uring/socket.h"
 
 namespace pairstore {
 namespace {
@@ -16,10 +17,11 @@ struct NvmeArguments {
   bool is_json = false;
 };
 
+// nvme-cli takes only IP addresses.
 std::vector<std::string> list_addresses(const PoolLocator& pool) {
   std::vector<std::string> addresses;
   for (const Address& address : nvme::list_target_addresses(pool)) {
-    addresses.push_back(address.to_string());
+    addresses.push_back(resolve_host_name(address).value_or(address).to_string());
   }
   return addresses;
 }

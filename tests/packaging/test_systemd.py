@@ -1,0 +1,124 @@
+"""The deployment guide, with dpkg and systemd in a guest that has the address of every machine."""
+
+import contextlib
+import json
+import os
+import shlex
+
+import pytest
+
+from harness.cluster import BUILD_DIRECTORY
+from harness.guest import Guest
+from harness.guest_kernel import LINUX_6_12
+from harness.namespace import Namespace
+from harness.waiting import wait_until
+
+MACHINES = {name: f"192.0.2.{index + 1}" for index, name in enumerate("a b s0 s1 s2 m".split())}
+# Emulation can stall a process for longer than the default timeouts.
+SETTINGS = ("detection.peer_timeout=20s", "detection.shelf_timeout=20s",
+            "detection.host_timeout=20s", "watchdog.hang_timeout=10s")
+URI = "nbd+unix:///db?socket=/run/pairstore/db.sock"
+
+
+class SystemdMachine:
+    """systemd as process 1 of a PID namespace in guest, with a writable /usr."""
+
+    def __init__(self, guest):
+        self.guest = guest
+        guest.run("""modprobe --all overlay crc32c nvme-tcp
+            mkdir -p /upper /overlay /var/lib/dpkg /var/log /etc/systemd/system /etc/nvme
+            mount -t overlay -o lowerdir=/usr,upperdir=/upper,workdir=/overlay overlay /usr
+            mount -t cgroup2 cgroup /sys/fs/cgroup
+            echo root:x:0:0::/:/bin/sh >/etc/passwd; echo root:x:0: >/etc/group; chmod 755 /
+            ln -s /dev/null /etc/systemd/system/console-getty.service
+            systemd-machine-id-setup; nvme gen-hostnqn >/etc/nvme/hostnqn
+            cp /proc/sys/kernel/random/uuid /etc/nvme/hostid""")
+        for name, address in MACHINES.items():
+            guest.run(f"ip address add {address}/32 dev lo; echo {address} {name} >>/etc/hosts")
+
+    def start_systemd(self):
+        self.process_id = int(self.guest.run("""
+            container=other unshare --pid --fork --mount-proc /lib/systemd/systemd \
+                --unit=multi-user.target >/dev/console 2>&1 &
+            until grep . /proc/$!/task/$!/children; do sleep 0.1; done"""))
+        self.run("""until [ -S /run/systemd/private ]; do sleep 0.1; done
+            systemctl start multi-user.target""")
+
+    def stop_systemd(self):
+        self.guest.run(f"""kill -s RTMIN+4 {self.process_id}  # Starts poweroff.target.
+            while [ -e /proc/{self.process_id} ]; do sleep 0.1; done""")
+
+    def run(self, script):
+        return self.guest.run(f"""PAIRSTORE_CONFIG=/etc/pairstore/cluster.toml \
+            nsenter --mount --pid --target {self.process_id} sh -ec {shlex.quote(script)}""")
+
+    def wait_for_pools(self, **expected):
+        def are_pools_as_expected():
+            pools = json.loads(self.run("pairstore status --json --timeout 10s"))["pools"]
+            return all(expected.items() <= pool.items() for pool in pools)
+
+        wait_until(are_pools_as_expected, f"the pools have {expected}", timeout=300)
+
+    def verify_volume(self):
+        self.run(f"nbdcopy '{URI}' - | cmp - /data")
+
+
+@pytest.fixture
+def machine(tmp_path):
+    with (
+        contextlib.closing(Namespace()) as namespace,
+        Guest(tmp_path, namespace.command_prefix, LINUX_6_12, [BUILD_DIRECTORY],
+              ["-m", "3G", "-smp", "4"]) as guest,
+    ):
+        yield SystemdMachine(guest)
+
+
+@pytest.mark.extended
+def test_services_from_installation_to_removal(machine):
+    package = max(BUILD_DIRECTORY.glob("pairstore*.deb"), key=os.path.getmtime)
+    machine.guest.run(f"cp {package} /pairstore.deb")
+    install_command = "dpkg --force-depends -i /pairstore.deb"  # The guest has no package list.
+    machine.start_systemd()
+    machine.run(f"""{install_command}
+        pairstore config generate /site --pair a,b,s0,s1,s2 --manager m --pool-size 64M \
+            --journal-size 16M --set {' --set '.join(SETTINGS)}
+        rm /site/certificates/ca.key
+        cp -a /site/. /etc/pairstore; chown -R pairstore: /etc/pairstore""")
+    nodes = json.loads(machine.run("pairstore config nodes --json"))["nodes"]
+    units = " ".join(node["unit"] for node in nodes)
+    machine.run(f"systemctl enable --now {units}")
+    machine.wait_for_pools(takeover_possible=True)
+    machine.run(f"""until pairstore volume list; do sleep 1; done
+        pairstore test-alert pair0-a
+        pairstore volume create db --size 1M --controller pair0-a
+        pairstore host create db1 --output /etc/pairstore/host.toml; pairstore volume map db db1
+        systemctl enable --now pairstore-attach@db
+        head -c 1M /dev/urandom >/data; nbdcopy /data '{URI}'""")
+
+    subsystem = json.loads(machine.run("pairstore nvme list --json"))["subsystems"][0]
+    address = subsystem["addresses"][0].replace(":", " -s ")
+    records = json.loads(machine.run(f"nvme discover -t tcp -a {address} -o json"))["records"]
+    assert {record["traddr"] for record in records} == {MACHINES["a"], MACHINES["b"]}
+    for line in machine.run("ss -Hltn").splitlines():
+        assert line.split()[3].split(":")[0] in ("127.0.0.1", *MACHINES.values())
+
+    # systemd restarts a crashed controller, and a hung one once its watchdog has killed it.
+    for signal_name in ("KILL", "STOP"):
+        machine.run(f"systemctl kill --signal {signal_name} pairstore-controller@pair0-a")
+        machine.wait_for_pools(current_owner="pair0-b", takeover_possible=True)
+        machine.run("pairstore giveback pair0-a")
+        machine.wait_for_pools(takeover_possible=True)
+        machine.verify_volume()
+
+    machine.run(f"{install_command}; pairstore rolling-restart")
+    assert machine.run("""readlink /proc/$(
+        systemctl show --value -p MainPID pairstore-controller@pair0-a)/exe
+        """) == "/usr/bin/pairstore\n"
+
+    machine.stop_systemd()
+    machine.start_systemd()
+    machine.wait_for_pools(takeover_possible=True)
+    machine.verify_volume()
+
+    machine.run("dpkg --purge pairstore; test -s /var/lib/pairstore/pair0-a/journal")
+    assert machine.run("ss -Hltn") == ""
