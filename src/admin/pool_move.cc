@@ -44,7 +44,7 @@ class PoolMover {
       if (is_takeover && loss_report.empty() && is_blocked_on_destination(view)) {
         co_return fmt::format("{} is unchanged and offline: {}", name, view.get_offline_reason());
       }
-      const Result<proto::AdminReply> reply = co_await request_move(view);
+      const Result<proto::AdminReply> reply = co_await request_move(view, is_takeover);
       if (reply && !reply->message().empty()) loss_report += "; " + reply->message();
       if (reply || is_resyncing(view)) last_progress_time = runtime_.get_time();
       const bool is_expired =
@@ -63,10 +63,14 @@ class PoolMover {
     }
   }
 
-  Task<Result<proto::AdminReply>> request_move(const PoolView& view) {
+  Task<Result<proto::AdminReply>> request_move(const PoolView& view, bool is_takeover) {
     if (!view.replies[destination_index_]) {
       const Error& error = view.replies[destination_index_].error();
       co_return make_error(error.code, "{}; check that it is running", error.message);
+    }
+    if (view.is_owner_unreachable && !is_takeover) {
+      co_return make_error(ErrorCode::kUnavailable, "owner {} does not answer this machine",
+                           view.record.current_owner());
     }
     proto::AdminRequest request;
     if (view.get_server_index()) {
