@@ -14,8 +14,8 @@ class Pacer {
         step_start_time_(environment.runtime.get_time()),
         checkpoint_time_(step_start_time_) {}
 
-  // Waits until the next step may start, after a step that processed size_bytes.
-  Task<> finish_step(uint64_t size_bytes) {
+  // Waits for as long as size_bytes take at the limit. Concurrent callers share that limit.
+  Task<> charge_bytes(uint64_t size_bytes) {
     const TimePoint now = environment_.runtime.get_time();
     if (now - checkpoint_time_ >= kCheckpointInterval) {
       checkpoint_time_ = now;

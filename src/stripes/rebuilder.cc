@@ -8,6 +8,8 @@ namespace pairstore::stripes {
 namespace {
 
 constexpr Duration kRebuildRetryDelay = std::chrono::milliseconds(100);
+// Each step takes three round trips, so a single segment at a time would leave a network idle.
+constexpr size_t kConcurrentSegmentCount = 4;
 
 // Returns the first row that is missing from a usable disk, or row_count.
 uint32_t find_first_missing_row(const Segment& segment) {
@@ -37,10 +39,14 @@ Task<> Rebuilder::run_rebuilds() {
     const TimePoint start_time = environment_.runtime.get_time();
     Pacer pacer(environment_, environment_.pool.get_settings().rebuild.bytes_per_second);
     while (true) {
-      for (SegmentPointer segment = table_.find_next_segment(0); segment;
-           segment = table_.find_next_segment(segment->id + 1)) {
-        co_await rebuild_segment(segment, pacer);
+      SegmentId next_id = 0;
+      std::array<Task<>, kConcurrentSegmentCount> tasks;
+      for (Task<>& task : tasks) {
+        task = rebuild_segments(next_id, pacer);
+        // A step is charged after it ends, so each task is one step ahead of the limit.
+        co_await pacer.charge_bytes(kMaxStripeCellCount * kBlockSize);
       }
+      for (const Task<>& task : tasks) co_await task;
       if (get_remaining_bytes() == 0) break;
       co_await work_added_.wait(kRebuildRetryDelay);
     }
@@ -49,6 +55,13 @@ Task<> Rebuilder::run_rebuilds() {
                                  to_seconds(environment_.runtime.get_time() - start_time));
     completed_bytes_ = 0;
     environment_.request_checkpoint();
+  }
+}
+
+Task<> Rebuilder::rebuild_segments(SegmentId& next_id, Pacer& pacer) {
+  while (const SegmentPointer segment = table_.find_next_segment(next_id)) {
+    next_id = segment->id + 1;
+    co_await rebuild_segment(segment, pacer);
   }
 }
 
@@ -75,7 +88,7 @@ Task<> Rebuilder::rebuild_segment(SegmentPointer segment, Pacer& pacer) {
       environment_.logger.log_error("{} rows from row {} of segment {} cannot be rebuilt",
                                     scan.get_lost_row_count(), first_row, segment->id);
     }
-    co_await pacer.finish_step(size_bytes);
+    co_await pacer.charge_bytes(size_bytes);
     if (!is_complete) co_return;
   }
 }

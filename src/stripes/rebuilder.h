@@ -23,6 +23,8 @@ class Rebuilder {
 
  private:
   Task<> run_rebuilds();
+  // Takes segments from next_id on, which it shares with concurrent calls.
+  Task<> rebuild_segments(SegmentId& next_id, Pacer& pacer);
   // Returns early if a disk fails.
   Task<> rebuild_segment(SegmentPointer segment, Pacer& pacer);
 

@@ -95,7 +95,7 @@ Task<> Scrubber::scrub_segments() {
     }
     record_.next_segment_id = segment->id;
     record_.next_row = scan.get_end_row();
-    co_await pacer.finish_step(segment->get_data_bytes(scan.get_end_row() - first_row));
+    co_await pacer.charge_bytes(segment->get_data_bytes(scan.get_end_row() - first_row));
   }
 }
 
