@@ -71,9 +71,9 @@ def list_flows(plan: JsonObject) -> Iterator[tuple[str, int, int]]:
     """Yield the role, sender and receiver of TCP flows that resemble the traffic of writes."""
     machines = {node: machine for machine, nodes in enumerate(plan["nodes"]) for node in nodes}
     controllers = [f"pair{index}-{side}" for index in range(plan["pair_count"]) for side in "ab"]
-    for index, sender in enumerate(plan["load_machines"]):
-        controller = controllers[index * len(controllers) // len(plan["load_machines"])]
-        yield from [("hosts", sender, machines[controller])] * 2
+    senders = sorted(plan["load_machines"] * 4)
+    for index, sender in enumerate(senders):
+        yield "hosts", sender, machines[controllers[index * len(controllers) // len(senders)]]
     for index, controller in enumerate(controllers):
         # The partner gets every byte, and each shelf half as many.
         shelves = [f"pair{index // 2}-shelf{shelf_index}" for shelf_index in range(3)]

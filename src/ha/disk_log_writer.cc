@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kMaxOutstandingGroupCount = 2;
 constexpr size_t kMaxWritesPerShelf = 8;
-constexpr Duration kLagCheckInterval = std::chrono::milliseconds(10);
+constexpr Duration kMinLagCheckInterval = std::chrono::milliseconds(10);
 constexpr Duration kHedgeDuration = std::chrono::milliseconds(500);
 
 }  // namespace
@@ -23,6 +23,7 @@ DiskLogWriter::DiskLogWriter(Clock& clock, JournalRing& ring, ShelfReservation& 
       logger_(std::move(logger)),
       on_progress_(std::move(on_progress)),
       spare_shelf_index_(reservation.get_epoch() % kShelfCount),
+      write_latency_(kMinLagCheckInterval),
       lag_timer_(clock.create_timer([this] { check_for_lagging_shelf(); })) {}
 
 void DiskLogWriter::start(uint64_t start_offset) {
@@ -41,7 +42,7 @@ void DiskLogWriter::write_group() {
   end_offset_ = ring_.get_head().offset;
   group_end_offsets_.push_back(end_offset_);
   send_writes_to_all();
-  if (!lag_timer_->is_pending()) lag_timer_->start(kLagCheckInterval);
+  if (!lag_timer_->is_pending()) lag_timer_->start(write_latency_.get_timeout());
 }
 
 void DiskLogWriter::retry_failed_writes() {
@@ -82,7 +83,7 @@ void DiskLogWriter::check_for_lagging_shelf() {
     spare_shelf_index_ = static_cast<size_t>(slowest - shelf_logs_.begin());
   }
   send_writes_to_all();
-  if (is_running_ && !group_end_offsets_.empty()) lag_timer_->start(kLagCheckInterval);
+  if (is_running_ && !group_end_offsets_.empty()) lag_timer_->start(write_latency_.get_timeout());
 }
 
 void DiskLogWriter::send_writes_to_all() {
@@ -109,7 +110,7 @@ void DiskLogWriter::send_writes(size_t shelf_index) {
                                .disk_index = kLogDiskIndex,
                                .opcode = ShelfOpcode::kWriteDurable};
     offset += payload[0].size();
-    log.writes.push_back({.end_offset = offset});
+    log.writes.push_back({.end_offset = offset, .start_time = clock_.get_time()});
     ++log.pending_count;
     reservation_.send_request(shelf_index, request, payload,
                               [this, shelf_index, offset](const Result<ByteSpan>& reply) {
@@ -131,7 +132,13 @@ void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset,
     send_writes_to_all();
     return;
   }
-  std::ranges::find(log.writes, end_offset, &Write::end_offset)->is_complete = true;
+  Write& write = *std::ranges::find(log.writes, end_offset, &Write::end_offset);
+  write.is_complete = true;
+  // Only the fastest shelf is sampled, so that a slow one does not raise its own timeout.
+  if (std::ranges::all_of(
+          shelf_logs_, [&](const ShelfLog& other) { return other.durable_offset < end_offset; })) {
+    write_latency_.add_sample(clock_.get_time() - write.start_time);
+  }
   while (!log.writes.empty() && log.writes.front().is_complete) {
     log.durable_offset = log.writes.front().end_offset;
     log.writes.pop_front();

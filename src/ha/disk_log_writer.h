@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "io/latency_estimator.h"
 #include "journal/journal_ring.h"
 #include "shelf_client/shelf_reservation.h"
 
@@ -33,6 +34,7 @@ class DiskLogWriter {
  private:
   struct Write {
     uint64_t end_offset;
+    TimePoint start_time;
     bool is_complete = false;
   };
 
@@ -66,6 +68,7 @@ class DiskLogWriter {
   std::optional<TimePoint> hedge_end_time_;  // Until then, the spare is written too.
   // The fastest shelf's offset at the last check. A majority should have reached it by the next.
   uint64_t leading_offset_ = 0;
+  LatencyEstimator write_latency_;
   std::unique_ptr<Timer> lag_timer_;
 };
 

@@ -6,13 +6,14 @@ namespace pairstore::stripes {
 namespace {
 
 constexpr size_t kMaxOutstandingReadBytes = 2 * kMiB;
-constexpr uint64_t kLagTickCount = 4;
 
 }  // namespace
 
-DiskQueue::DiskQueue(Clock& clock, DiskArray& disks, DiskAddress address, Callback<> on_tick)
+DiskQueue::DiskQueue(Clock& clock, DiskArray& disks, DiskAddress address, DiskLatencies& latencies,
+                     Callback<> on_tick)
     : disks_(disks),
       address_(address),
+      latencies_(latencies),
       on_tick_(std::move(on_tick)),
       tick_timer_(clock.create_timer([this] { handle_tick(); })) {}
 
@@ -31,14 +32,15 @@ void DiskQueue::start_queued_reads() {
 void DiskQueue::start_read(QueuedRead read) {
   record_start();
   outstanding_read_bytes_ += read.length;
-  ++read_counts_by_start_tick_[tick_count_];
+  ++read_counts_by_start_time_[busy_time_];
   disks_.read(address_, read.offset, read.length,
-              [this, start_tick = tick_count_, length = read.length,
+              [this, start_time = busy_time_, length = read.length,
                on_complete = std::move(read.on_complete)](Result<ByteSpan> result) mutable {
-                record_completion();
+                record_completion(result.has_value());
+                if (result) latencies_.reads.add_sample(busy_time_ - start_time);
                 outstanding_read_bytes_ -= length;
-                const auto entry = read_counts_by_start_tick_.find(start_tick);
-                if (--entry->second == 0) read_counts_by_start_tick_.erase(entry);
+                const auto entry = read_counts_by_start_time_.find(start_time);
+                if (--entry->second == 0) read_counts_by_start_time_.erase(entry);
                 start_queued_reads();
                 on_complete(std::move(result));
               });
@@ -93,7 +95,7 @@ Callback<Status> DiskQueue::track_write(Callback<Status> on_complete) {
   record_start();
   return [this, initial_error_count = write_error_count_,
           on_complete = std::move(on_complete)](Status status) mutable {
-    record_completion();
+    record_completion(status.has_value());
     if (!status) record_failure();
     if (!status && status.error().code == ErrorCode::kIoError &&
         write_error_count_ == initial_error_count) {
@@ -108,8 +110,8 @@ void DiskQueue::send_probe() {
 }
 
 bool DiskQueue::is_lagging() const {
-  return !read_counts_by_start_tick_.empty() &&
-         tick_count_ - read_counts_by_start_tick_.begin()->first >= kLagTickCount;
+  return !read_counts_by_start_time_.empty() &&
+         busy_time_ - read_counts_by_start_time_.begin()->first >= latencies_.reads.get_timeout();
 }
 
 void DiskQueue::record_start() {
@@ -117,15 +119,16 @@ void DiskQueue::record_start() {
   if (!tick_timer_->is_pending()) tick_timer_->start(kTickInterval);
 }
 
-void DiskQueue::record_completion() {
+void DiskQueue::record_completion(bool is_success) {
   --operation_count_;
-  silent_tick_count_ = 0;
+  if (is_success) latencies_.silences.add_sample(silence_);
+  silence_ = {};
 }
 
 void DiskQueue::handle_tick() {
   if (operation_count_ > 0) {
-    ++tick_count_;
-    ++silent_tick_count_;
+    busy_time_ += kTickInterval;
+    silence_ += kTickInterval;
     tick_timer_->start(kTickInterval);
   }
   on_tick_();

@@ -6,19 +6,29 @@
 #include <map>
 
 #include "io/clock.h"
+#include "io/latency_estimator.h"
 #include "store/disk_array.h"
+#include "stripes/stall_timeout.h"
 
 namespace pairstore::stripes {
 
 // Delays are counted in timer ticks, so that a pause of this process is not blamed on a disk.
 inline constexpr Duration kTickInterval = std::chrono::milliseconds(5);
+inline constexpr Duration kMinReadTimeout = 4 * kTickInterval;
+
+// Measured over all disks of a pool, so that each disk is judged relative to the others.
+struct DiskLatencies {
+  LatencyEstimator reads{kMinReadTimeout};
+  StallTimeout silences;
+};
 
 // The I/O path to one disk. It bounds the outstanding reads, orders overlapping writes, and
 // measures how long the disk has left operations unanswered.
 class DiskQueue {
  public:
   // on_tick runs every kTickInterval while operations are outstanding, and once afterwards.
-  DiskQueue(Clock& clock, DiskArray& disks, DiskAddress address, Callback<> on_tick);
+  DiskQueue(Clock& clock, DiskArray& disks, DiskAddress address, DiskLatencies& latencies,
+            Callback<> on_tick);
 
   void read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete);
   // A write that overlaps an outstanding one starts after it, so an abandoned write cannot land on
@@ -30,8 +40,8 @@ class DiskQueue {
 
   // True if a read has been outstanding for so long that reconstruction is likely to be faster.
   [[nodiscard]] bool is_lagging() const;
-  // Returns the ticks without any answer while operations were outstanding.
-  [[nodiscard]] uint64_t get_silent_tick_count() const { return silent_tick_count_; }
+  // Returns the time without any answer while operations were outstanding.
+  [[nodiscard]] Duration get_silence() const { return silence_; }
 
   // Writes are durable if a sync followed them and this count has not changed since they started.
   [[nodiscard]] uint64_t get_failure_count() const { return failure_count_; }
@@ -63,20 +73,21 @@ class DiskQueue {
   [[nodiscard]] bool overlaps_outstanding_write(uint64_t offset, size_t length) const;
   Callback<Status> track_write(Callback<Status> on_complete);
   void record_start();
-  void record_completion();
+  void record_completion(bool is_success);
   void handle_tick();
 
   DiskArray& disks_;
   DiskAddress address_;
+  DiskLatencies& latencies_;
   Callback<> on_tick_;
   std::unique_ptr<Timer> tick_timer_;
-  uint64_t tick_count_ = 0;
-  uint64_t silent_tick_count_ = 0;
+  Duration busy_time_{};  // The sum of all ticks with outstanding operations.
+  Duration silence_{};
   uint64_t failure_count_ = 0;
   uint64_t write_error_count_ = 0;
   size_t operation_count_ = 0;
   size_t outstanding_read_bytes_ = 0;
-  absl::btree_map<uint64_t, size_t> read_counts_by_start_tick_;
+  absl::btree_map<Duration, size_t> read_counts_by_start_time_;  // Keys are values of busy_time_.
   std::deque<QueuedRead> queued_reads_;
   std::map<uint64_t, uint64_t> write_offsets_by_end_;
   std::deque<QueuedWrite> queued_writes_;

@@ -7,16 +7,7 @@
 namespace pairstore::stripes {
 namespace {
 
-constexpr uint64_t kProbeTickCount = 2;
-constexpr uint64_t kMinStallTickCount = 6;
-
-// A stall makes the checkpoint start again, so frequent short ones could keep a slow checkpoint
-// from ever ending. Each stall that ends by itself raises the threshold of all disks for
-// kFalseAlarmPeriod.
-constexpr uint64_t kStallThresholdGrowth = 4;
-constexpr uint64_t kMaxStallTickCount = 200;
-constexpr Duration kFalseAlarmPeriod = std::chrono::minutes(10);
-
+constexpr Duration kProbeDelay = 2 * kTickInterval;
 constexpr uint64_t kMaxWriteErrorCount = 3;
 constexpr int kShelfTimeoutsPerSuspension = 5;
 
@@ -25,6 +16,7 @@ constexpr int kShelfTimeoutsPerSuspension = 5;
 DiskTable::DiskTable(StoreEnvironment& environment, Callback<> on_health_change)
     : environment_(environment),
       on_health_change_(std::move(on_health_change)),
+      latencies_{.silences = StallTimeout(environment.runtime)},
       suspension_timer_(environment.runtime.create_timer([this] {
         end_suspensions();
         on_health_change_();
@@ -46,7 +38,7 @@ void DiskTable::add_slot() {
     PAIRSTORE_CHECK(disk_index < kMaxDiskCount);
     disks_.emplace_back(
         new Disk{.queue = {environment_.runtime, environment_.disks, get_disk_address(disk_index),
-                           [this, disk_index] { handle_tick(disk_index); }}});
+                           latencies_, [this, disk_index] { handle_tick(disk_index); }}});
   }
 }
 
@@ -117,33 +109,24 @@ bool DiskTable::has_write_quorum(const DiskMask& disks) const {
 void DiskTable::handle_tick(size_t disk_index) {
   Disk& disk = *disks_[disk_index];
   if (disk.queue.get_write_error_count() >= kMaxWriteErrorCount) suspend_disk(disk_index);
-  const uint64_t silent_tick_count = disk.queue.get_silent_tick_count();
-  if (disk.is_stalled && silent_tick_count < kProbeTickCount) {
+  const Duration silence = disk.queue.get_silence();
+  if (disk.is_stalled && silence < kProbeDelay) {
     record_probe("stripes.stalled_disk_answers");
     disk.is_stalled = false;
-    raised_stall_tick_count_ = kStallThresholdGrowth * get_stall_threshold();
-    last_false_alarm_time_ = environment_.runtime.get_time();
     on_health_change_();
-  } else if (silent_tick_count >= kProbeTickCount && disk.is_usable()) {
+  } else if (silence >= kProbeDelay && disk.is_usable()) {
     const size_t shelf_index = get_disk_address(disk_index).shelf_index;
     for (size_t index = shelf_index; index < disks_.size(); index += kShelfCount) {
       if (disks_[index]->is_usable()) disks_[index]->queue.send_probe();
     }
-    if (silent_tick_count >= get_stall_threshold()) mark_silent_disks_stalled(shelf_index);
+    if (silence >= latencies_.silences.get_timeout()) mark_silent_disks_stalled(shelf_index);
   }
-}
-
-uint64_t DiskTable::get_stall_threshold() const {
-  const bool had_false_alarm =
-      environment_.runtime.get_time() - last_false_alarm_time_ < kFalseAlarmPeriod;
-  return std::clamp(had_false_alarm ? raised_stall_tick_count_ : 0, kMinStallTickCount,
-                    kMaxStallTickCount);
 }
 
 void DiskTable::mark_silent_disks_stalled(size_t shelf_index) {
   DiskMask silent_disks;
   for (size_t index = 0; index < disks_.size(); ++index) {
-    silent_disks[index] = disks_[index]->queue.get_silent_tick_count() >= kProbeTickCount;
+    silent_disks[index] = disks_[index]->queue.get_silence() >= kProbeDelay;
   }
   if (!has_write_quorum(get_usable_disks() & ~silent_disks)) return;
   record_probe("stripes.disk_stalled");

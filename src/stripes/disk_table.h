@@ -67,19 +67,17 @@ class DiskTable {
   [[nodiscard]] bool is_next_slot_occupied() const;
   void refresh_state(size_t disk_index);
   void handle_tick(size_t disk_index);
-  [[nodiscard]] uint64_t get_stall_threshold() const;
   void mark_silent_disks_stalled(size_t shelf_index);
   void suspend_disk(size_t disk_index);
   void end_suspensions();
 
   StoreEnvironment& environment_;
   Callback<> on_health_change_;
+  DiskLatencies latencies_;
   size_t columns_per_shelf_ = 0;
   uint32_t generation_ = 0;
   std::vector<std::unique_ptr<Disk>> disks_;
   std::unique_ptr<Timer> suspension_timer_;
-  uint64_t raised_stall_tick_count_ = 0;
-  TimePoint last_false_alarm_time_;
 };
 
 }  // namespace pairstore::stripes

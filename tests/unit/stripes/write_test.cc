@@ -160,17 +160,45 @@ TEST_F(StripeWriteTest, AbandonedWriteDoesNotLandOnAReusedExtent) {
   EXPECT_THAT(list_defects(), IsEmpty());
 }
 
-TEST_F(StripeWriteTest, RepeatedShortStallsFailOnlyTheFirstCheckpoint) {
-  std::vector<bool> outcomes;
-  for (size_t index = 0; index < 3; ++index) {
+class StallTimeoutTest : public SegmentArrayFixture {
+ protected:
+  // Returns true if the checkpoint waited for the shelf.
+  bool commit_during_freeze(Duration freeze_duration) {
     disks_.set_shelf_frozen(1, true);
     Task<Status> attempt = try_commit_blocks(10, SegmentWidth::kAvailableDisks);
-    bed_.run_for(milliseconds(60));
+    bed_.run_for(freeze_duration);
     disks_.set_shelf_frozen(1, false);
-    outcomes.push_back(bed_.run_task(std::move(attempt)).has_value());
+    const Status status = bed_.run_task(std::move(attempt));
     bed_.run_for(milliseconds(100));
+    return status.has_value();
   }
-  EXPECT_THAT(outcomes, testing::ElementsAre(false, true, true));
+};
+
+TEST_F(StallTimeoutTest, RepeatedShortStallsFailOnlyTheFirstCheckpoint) {
+  EXPECT_FALSE(commit_during_freeze(milliseconds(60)));
+  EXPECT_TRUE(commit_during_freeze(milliseconds(60)));
+  EXPECT_TRUE(commit_during_freeze(milliseconds(60)));
+}
+
+TEST_F(StallTimeoutTest, GrowingCongestionFailsNoCheckpoint) {
+  for (Duration silence = milliseconds(20); silence < milliseconds(900); silence += silence / 2) {
+    EXPECT_TRUE(commit_during_freeze(silence)) << to_milliseconds(silence) << " ms";
+  }
+}
+
+TEST_F(StallTimeoutTest, TimeoutStaysRaisedOnlyWhileSilencesRecur) {
+  EXPECT_FALSE(commit_during_freeze(milliseconds(200)));
+  for (int minute = 0; minute < 15; ++minute) {
+    bed_.run_for(std::chrono::minutes(1));
+    EXPECT_TRUE(commit_during_freeze(milliseconds(200))) << "minute " << minute;
+  }
+  bed_.run_for(std::chrono::minutes(4));
+  EXPECT_FALSE(commit_during_freeze(milliseconds(45)));
+}
+
+TEST_F(StallTimeoutTest, OutageDoesNotRaiseTheTimeout) {
+  EXPECT_FALSE(commit_during_freeze(milliseconds(1500)));
+  EXPECT_FALSE(commit_during_freeze(milliseconds(45)));
 }
 
 TEST_F(StripeWriteTest, FreeSegmentCountIsExactAfterDisksWereAdded) {
