@@ -28,8 +28,12 @@ Mailbox reads now include late replies, and adoption waits briefly for the shelf
 was read. The model assumes this fairness rather than modelling the timeouts.
 
 **A gap without lost data.** This one came up while stating `no_false_gap`: step 5 can name an
-unacknowledged record as `committed`. It errs toward staying offline, so it remains, and
-`docs/takeover.md` states it.
+unacknowledged record as `committed`. It errs toward staying offline, so it remained until
+[0201](0201-false-gap-after-a-restart.md).
+
+The simulator's two liveness bugs (0050) were outside the first model, which had no one-way partition
+and assumed that takeovers do not compete. Both are now modelled, each with a mutation. The model has no
+time, so it shows that each mechanism is needed, and not that its delays are long enough.
 
 ## Keeping it small
 

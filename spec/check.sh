@@ -14,12 +14,17 @@ none            CHECK_SAFETY                   2 2 1 1 1 0 1
 none            CHECK_SAFETY                   3 2 1 0 0 0 2
 none            CHECK_SAFETY                   2 2 2 0 0 0 1
 none            CHECK_SERVICE                  5 1 1 1 1 1 1
+none            CHECK_SERVICE                  7 1 1 0 0 0 0
 no_lost_write   SKIP_MAILBOX_WRITE_BACK        3 3 1 0 0 0 0
 no_lost_write   SKIP_RESERVATION_CONFIRMATION  3 2 1 1 0 1 0
 no_lost_write   SKIP_MIRROR_WAIT               2 2 2 0 0 0 1
 no_lost_write   SKIP_STALE_MAILBOX_WRITE       2 2 2 0 0 0 1
 one_writer      SKIP_SHELF_EPOCH_CHECK         2 2 2 0 0 0 1
-no_stale_read   SKIP_READ_OWNERSHIP_CHECK      2 2 2 0 0 0 1"
+no_stale_read   SKIP_READ_OWNERSHIP_CHECK      2 2 2 0 0 0 1
+no_false_gap    SKIP_FALLBACK                  3 2 1 0 0 0 2
+no_lost_write   SKIP_FALLBACK_JOURNAL_CHECK    3 3 1 0 0 0 0
+service_returns SKIP_ANSWERS_BEFORE_STALE      5 1 1 1 1 1 1
+no_livelock     SKIP_BACKOFF_DOUBLING          7 1 1 0 0 0 0"
 
 has_expected_result() {
   if [[ $1 == none ]]; then

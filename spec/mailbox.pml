@@ -40,6 +40,7 @@ inline end_epoch() {
   self.adopted_order = 0;
   self.partner_head = 0;
   self.newest_chain = 0;
+  self.read_records = 0;
   if
   :: !self.is_indexed -> self.tail = 0; self.head = 0; self.committed = 0
   :: else
@@ -54,7 +55,13 @@ inline end_epoch() {
   }
 }
 
+// In the model, a backoff that has doubled once outlasts a takeover.
 inline handle_conflict() {
+#ifdef SKIP_BACKOFF_DOUBLING
+  self.has_short_backoff = true;
+#elif defined(CHECK_SERVICE)
+  self.has_short_backoff = (self.role == SERVING);
+#endif
   self.epoch = shelf.epoch;
   end_epoch()
 }
@@ -78,8 +85,9 @@ inline update_record() {
   self.record.version = (self.record.epoch == self.epoch -> self.record.version + 1 : 1);
   self.record.epoch = self.epoch;
   if
-  :: self.role == SERVING && get_lsn(self.committed) > get_lsn(self.record.committed) ->
-     self.record.committed = self.committed
+  :: self.role == SERVING && get_lsn(self.committed) >= get_lsn(self.record.committed) ->
+     self.record.committed = self.committed;
+     clear_fallback()
   :: else
   fi;
   self.is_record_durable = false;

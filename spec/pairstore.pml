@@ -1,6 +1,10 @@
 // A model of one pool on two controllers and three shelves. This file says when each step can run.
 // README.md describes the bounds (MAX_*) and the mutations (SKIP_*), which check.sh defines.
 
+#if defined(SKIP_ANSWERS_BEFORE_STALE) || defined(SKIP_BACKOFF_DOUBLING)
+#define CHECK_SERVICE
+#endif
+
 #include "state.pml"
 #include "properties.pml"
 #include "mailbox.pml"
@@ -58,7 +62,7 @@ inline lose_power(first_lost_lsn) {
   for (k : first_lost_lsn .. MAX_LSN) { self.journal.slots[k - 1] = 0 }
   last_journal_id++;
   self.journal_id = last_journal_id;
-  has_lost_journal = true;
+  has_lost_journal[c] = true;
   crash_controller()
 }
 
@@ -91,7 +95,8 @@ end:
           (self.connection == CLOSED || self.mirrored_lsn >= get_lsn(self.record.checkpoint)),
           free_journal())
 
-  :: STEP(expects_mirror && (self.connection == CLOSED || partner.role == DOWN), write_stale())
+  :: STEP(expects_mirror && (self.connection == CLOSED || partner.role == DOWN) && may_write_stale,
+          write_stale())
   :: STEP(self.mirror_phase == WRITING_STALE && self.is_record_durable, drop_mirror())
   :: STEP(self.mirror_phase == WRITING_RESYNCING && self.is_record_durable,
           connect_mirror(CATCHING_UP, self.tail))
@@ -120,6 +125,12 @@ end:
   :: FAULT(self.role != DOWN, lose_power(1))
   :: FAULT(self.head != self.tail, lose_power(get_lsn(self.head)))
   :: FAULT(self.connection != CLOSED || self.partner_head != 0, cut_link())
+#ifdef CHECK_SERVICE
+  // A one-way partition, which for the safety properties is only a delay. The mirror times out
+  // first. Once the shelf connections have timed out too, the controller is equivalent to a dead one.
+  :: FAULT(self.mirror_phase == MIRRORED, self.is_input_lost = true; cut_link())
+  :: STEP(self.is_input_lost, self.is_input_lost = false; crash_controller())
+#endif
   od
 }
 
@@ -141,6 +152,13 @@ end:
           accept_or_refuse_mirror())
   :: STEP(!has_epoch(partner) && can_start_takeover(false), start_takeover(false))
   :: OPTIONAL_STEP(!has_epoch(partner) && can_start_from_disk_log, start_takeover(true))
+#ifdef CHECK_SERVICE
+  // A retry preempts the partner's takeover. For the safety properties, that is a false alarm.
+  // The last two epochs are kept for the takeovers that then restore service.
+  :: STEP(self.has_short_backoff && has_epoch(partner) && partner.role != SERVING &&
+          next_epoch <= MAX_EPOCH - 2 && can_start_takeover(false),
+          check_preemption(); start_takeover(false))
+#endif
 
   // False alarms: the partner is running or frozen, and continues with its own epoch.
   :: FAULT(has_epoch(partner) && can_start_takeover(false), start_takeover(false))

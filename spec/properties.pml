@@ -4,10 +4,11 @@ Position acknowledged;  // Every record that any owner has committed, and so may
 byte latest_epoch;  // The highest epoch that has started to serve.
 Position latest_adopted_chain;  // The chain with which it started.
 byte written_epochs[2];  // By controller: bit e is set if it wrote to a shelf under epoch e.
-bool has_lost_journal;
+bool has_lost_journal[2];
+unsigned preemption_count : 2;
 
 // The name of a violated property appears in the verifier's message.
-hidden byte one_writer, no_lost_write, no_stale_read, no_false_gap, service_returns;
+hidden byte one_writer, no_lost_write, no_stale_read, no_false_gap, no_livelock, service_returns;
 #define CHECK(property, condition) property = (condition); assert(property)
 
 // No write lands on a shelf after a write of a later epoch, and no epoch has two writers.
@@ -40,11 +41,18 @@ inline check_read_reply() {
   CHECK(no_stale_read, !self.has_stale_read)
 }
 
-// While both journals are intact, recovery on either controller finds every acknowledged record. It
-// can still report a gap for an unacknowledged record that step 5 has named as committed.
+// A controller with an intact journal finds no gap, unless a resync has changed the journal's ID
+// since a fallback named it.
 inline check_gap() {
-  CHECK(no_false_gap, has_lost_journal || !is_prefix(self.record.committed, acknowledged) ||
-                      self.epoch < latest_epoch)
+  CHECK(no_false_gap, has_lost_journal[c] || self.epoch < latest_epoch ||
+                      (self.record.fallback_committed != 0 && !has_fallback_journal &&
+                       !is_prefix(self.record.committed, acknowledged)))
+}
+
+// Retries preempt at most two takeovers before a controller starts to serve.
+inline check_preemption() {
+  preemption_count++;
+  CHECK(no_livelock, preemption_count <= 2)
 }
 
 #define is_available(controller) \

@@ -45,6 +45,12 @@ inline free_journal() {
   erase_records(self.journal, get_lsn(self.tail))
 }
 
+#ifdef SKIP_ANSWERS_BEFORE_STALE
+#define may_write_stale true
+#else
+#define may_write_stale (!self.is_input_lost)
+#endif
+
 inline write_stale() {
   self.connection = CLOSED;
   self.mirror_phase = WRITING_STALE;

@@ -33,10 +33,13 @@ typedef Record {
   unsigned mirror_state : 2;
   unsigned owner_journal_id : 4;
   unsigned partner_journal_id : 4;
+  unsigned fallback_journal_id : 4;
   Position disk_log_start;
   Position committed;
-  Position checkpoint
+  Position checkpoint;
+  Position fallback_committed  // 0 if the record has no fallback.
 }
+#define ANY_JOURNAL 15
 #define get_order(record) (record.epoch * 32 + record.version)
 
 #define UNRESERVED 0
@@ -79,6 +82,8 @@ typedef Controller {
   // These survive the end of an epoch.
   unsigned epoch : 3;  // The highest that this process has seen.
   bit is_indexed;
+  bit is_input_lost;      // It can send but not receive.
+  bit has_short_backoff;  // Its next attempt can start before the partner's takeover ends.
   mtype:Role role;
   Position tail;
   Position head;
@@ -97,7 +102,8 @@ typedef Controller {
   mtype:MirrorPhase mirror_phase;
   byte adopted_order;     // 0 once a record of this epoch has a majority.
   Position partner_head;  // From the heartbeat of a partner that can remain the mirror, or 0.
-  Position newest_chain   // Among the journal and the log disks read so far.
+  Position newest_chain;  // Among the journal and the log disks read so far.
+  Position read_records   // The union of those chains.
 }
 
 Shelf shelves[3];
@@ -118,6 +124,9 @@ hidden Record empty_record;
   (shelves[1].sessions[c].condition) + (shelves[2].sessions[c].condition))
 #define has_majority(condition) (count_sessions(condition) >= 2)
 #define journal_contains(p) (is_prefix(self.tail, p) && is_prefix(p, self.head))
+#define has_fallback_journal \
+  (self.record.fallback_journal_id == ANY_JOURNAL || \
+   self.record.fallback_journal_id == self.journal_id)
 
 inline copy_record(destination, source) {
   destination.epoch = source.epoch;
@@ -128,7 +137,14 @@ inline copy_record(destination, source) {
   destination.partner_journal_id = source.partner_journal_id;
   destination.disk_log_start = source.disk_log_start;
   destination.committed = source.committed;
-  destination.checkpoint = source.checkpoint
+  destination.checkpoint = source.checkpoint;
+  destination.fallback_committed = source.fallback_committed;
+  destination.fallback_journal_id = source.fallback_journal_id
+}
+
+inline clear_fallback() {
+  self.record.fallback_committed = 0;
+  self.record.fallback_journal_id = 0
 }
 
 // Advances position over the records of ring that chain to it.

@@ -14,6 +14,14 @@
 // A chain without the committed position belongs to an abandoned epoch, however high that is.
 #define get_rank(p) (is_prefix(self.record.committed, p) << 12 | (p))
 
+#ifdef SKIP_FALLBACK
+#define can_use_fallback false
+#elif defined(SKIP_FALLBACK_JOURNAL_CHECK)
+#define can_use_fallback (self.record.fallback_committed != 0)
+#else
+#define can_use_fallback (self.record.fallback_committed != 0 && has_fallback_journal)
+#endif
+
 #define next_epoch \
   (get_max(self.epoch, get_max(shelves[(s + 1) % 3].epoch, shelves[(s + 2) % 3].epoch)) + 1)
 
@@ -21,12 +29,26 @@
 inline start_takeover(is_from_disk_log) {
   partner.connection = CLOSED;
   self.role = RESERVING;
+  self.has_short_backoff = false;
   self.epoch = next_epoch;
   self.observed_epoch = newest_reply.epoch;
   self.from_disk_log = is_from_disk_log;
   if
   :: partner.role == STANDBY && partner.is_indexed && newest_reply.mirror_state == IN_SYNC &&
      has_current_journal_id(1 - c, newest_reply) -> self.partner_head = partner.head
+  :: else
+  fi
+}
+
+// Requires the mirror state and the committed position of the adopted record.
+inline update_fallback() {
+  if
+  :: self.committed == self.head -> clear_fallback()
+  :: self.committed != self.head &&
+     (self.record.mirror_state == IN_SYNC || self.record.fallback_committed == 0) ->
+     self.record.fallback_committed = self.record.committed;
+     self.record.fallback_journal_id =
+       (self.record.mirror_state == IN_SYNC -> self.record.partner_journal_id : ANY_JOURNAL)
   :: else
   fi
 }
@@ -52,6 +74,7 @@ inline write_ownership_record() {
      fi;
      self.record.owner = c;
      self.record.owner_journal_id = self.journal_id;
+     update_fallback();
      self.record.mirror_state =
        (self.record.mirror_state == IN_SYNC && self.partner_head == self.head -> IN_SYNC : STALE);
      self.record.disk_log_start = self.committed;
@@ -85,6 +108,7 @@ inline recover_journal() {
   :: else ->
      self.role = READING_LOG;
      self.newest_chain = self.head;
+     self.read_records = self.head;
 #ifdef SKIP_MAILBOX_WRITE_BACK
      self.is_record_durable = true
 #else
@@ -110,6 +134,7 @@ inline read_log_disk() {
   session.has_returned_log = true;
   chain = get_log_start(self.record);
   follow_chain(shelf.log, chain);
+  self.read_records = self.read_records | chain;
   if
   :: journal_contains(get_log_start(self.record)) &&
      get_rank(chain) > get_rank(self.newest_chain) ->
@@ -122,6 +147,13 @@ inline read_log_disk() {
 inline merge_disk_log() {
   self.head = self.newest_chain;
   self.newest_chain = 0;
+  if
+  :: self.head == self.read_records && can_use_fallback &&
+     !journal_contains(self.record.committed) ->
+     self.record.committed = self.record.fallback_committed
+  :: else
+  fi;
+  self.read_records = 0;
   for (k : 1 .. POSITION_BIT_COUNT) {
     chain = self.head & (1 << k) - 1;
     if
@@ -144,6 +176,7 @@ inline start_serving() {
      connect_mirror(MIRRORED, self.head)
   :: else -> self.is_logging = true
   fi;
+  preemption_count = 0;
   check_adopted_chain();
   check_commit()
 }
