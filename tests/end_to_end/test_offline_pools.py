@@ -6,7 +6,7 @@ import time
 import nbd
 import pytest
 
-from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS
+from harness.cluster import CONTROLLERS, SHELVES, STALL_TOLERANT_SETTINGS, WATCHDOGS
 from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
 
@@ -99,6 +99,7 @@ def test_gap_is_refused_unless_data_loss_is_accepted(cluster, start_gateway):
     checkpointed.write_batch()
 
 
+@pytest.mark.cluster_settings(STALL_TOLERANT_SETTINGS)
 def test_data_loss_that_the_mailbox_cannot_show_is_reported_as_unknown(cluster):
     cluster.wait_for_pools(state="online", mirror_state="in_sync", journal_used_bytes=0)
     cluster.run_dev("kill", *WATCHDOGS)
@@ -111,10 +112,11 @@ def test_data_loss_that_the_mailbox_cannot_show_is_reported_as_unknown(cluster):
 
 
 @pytest.mark.parametrize("first, second", [CONTROLLERS, CONTROLLERS[::-1]])
+@pytest.mark.cluster_settings(STALL_TOLERANT_SETTINGS)
 def test_both_controllers_down(cluster, workload, first, second):
     cluster.run_dev("kill", *WATCHDOGS)  # Otherwise a takeover could fit between the two signals.
     cluster.run_dev("kill", *CONTROLLERS)
-    status = cluster.get_status()
+    status = cluster.run_json("status", "--timeout", "30s")
     assert [controller["state"] for controller in status["controllers"]] == ["down", "down"]
     for pool in status["pools"]:
         assert (pool["state"], pool["reason"]) == ("offline", "both controllers are down")

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
+from harness.cluster import STALL_TOLERANT_SETTINGS
 from harness.waiting import wait_until
 from harness.writer import MEBIBYTE, SECTOR_SIZE, VerifyingWriter
 
@@ -63,6 +64,7 @@ def test_snapshot_and_clone_are_independent_through_takeover_and_restart(cluster
     clone.verify_contents()
 
 
+@pytest.mark.cluster_settings(STALL_TOLERANT_SETTINGS)
 def test_snapshot_of_two_volumes_keeps_the_order_of_writes(cluster, start_gateway):
     create_volume_pair(cluster)
     gateway = start_gateway("data", "log")
