@@ -125,6 +125,16 @@ TEST_F(NvmeAccessTest, NullGroupAndDegeneratePublicValuesAreRefused) {
   }
 }
 
+TEST_F(NvmeAccessTest, RemappedHostWritesOnlyOnANewAssociation) {
+  const Path path = connect_path(0);
+  EXPECT_EQ(write_block(path, 'a'), kSuccess);
+  map_volume("data", host_, /*is_read_only=*/true);
+  map_volume("data", host_);
+  EXPECT_EQ(write_block(path, 'b'), kReservationConflict);
+  EXPECT_EQ(write_block(connect_path(0), 'c'), kSuccess);
+  EXPECT_EQ(read_block_natively(), 'c');
+}
+
 TEST_F(NvmeAccessTest, MappingsAndTheWriterClaimApply) {
   const proto::HostRecord gamma = register_host("gamma", /*allows_nqn_alone=*/true);
   Path path = connect_path(0, make_connect_options(gamma));
