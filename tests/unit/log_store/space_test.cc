@@ -91,8 +91,9 @@ TEST_F(LogStoreSpaceTest, FullPoolIsOverwrittenWithAShelfDown) {
   expect_model_contents();
 }
 
-TEST_F(LogStoreSpaceTest, NearlyFullPoolSurvivesADiskLossAfterWritesWithAShelfDown) {
-  constexpr BlockRange kRange{1, 0, kCapacityBlocks * 8 / 10};
+TEST_F(LogStoreSpaceTest, FullPoolSurvivesADiskLossAfterWritesWithAShelfDown) {
+  // This small pool has large disks for its capacity: when full, it fits at 3+1 but not at 2+2.
+  constexpr BlockRange kRange{1, 0, kLimitBlocks - kBatchBlocks};
   write_blocks(list_blocks(kRange));
   overwrite_randomly(kRange, 100);
   disks_.set_shelf_available(1, false);
