@@ -6,7 +6,7 @@ namespace pairstore {
 namespace {
 
 // A home owner that fails within this many stable periods of a giveback waits twice as long.
-constexpr int kRelapseWindowPeriods = 10;
+constexpr int kRepeatedFailurePeriods = 10;
 constexpr int kMaxGivebackBackoffFactor = 64;
 
 }  // namespace
@@ -23,12 +23,13 @@ uint64_t get_reachable_disks(const std::optional<proto::ShelfState>& state) {
 }
 
 void HandoverPolicy::handle_serving_start() {
-  without_veto_ = without_hosts_ = without_shelves_ = Streak();
+  without_veto_ = without_hosts_ = without_shelves_ = ConditionTimer();
   if (const auto giveback_time = std::exchange(last_giveback_time_, std::nullopt)) {
-    const bool is_relapse = node_.runtime.get_time() - *giveback_time <
-                            kRelapseWindowPeriods * node_.get_settings().giveback.stable_period;
+    const bool is_repeated_failure =
+        node_.runtime.get_time() - *giveback_time <
+        kRepeatedFailurePeriods * node_.get_settings().giveback.stable_period;
     giveback_backoff_factor_ =
-        is_relapse ? std::min(2 * giveback_backoff_factor_, kMaxGivebackBackoffFactor) : 1;
+        is_repeated_failure ? std::min(2 * giveback_backoff_factor_, kMaxGivebackBackoffFactor) : 1;
   }
 }
 

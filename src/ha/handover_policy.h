@@ -27,7 +27,7 @@ class HandoverPolicy {
 
  private:
   // Tracks for how long a condition has held without interruption.
-  class Streak {
+  class ConditionTimer {
    public:
     Duration update(bool condition, TimePoint now) {
       if (!condition || !is_active_) start_time_ = now;
@@ -42,9 +42,9 @@ class HandoverPolicy {
 
   const NodeContext& node_;
   const HostFrontEnd& hosts_;
-  Streak without_veto_;
-  Streak without_hosts_;
-  Streak without_shelves_;
+  ConditionTimer without_veto_;
+  ConditionTimer without_hosts_;
+  ConditionTimer without_shelves_;
   int giveback_backoff_factor_ = 1;
   std::optional<TimePoint> last_giveback_time_;
 };

@@ -82,24 +82,25 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
 // and been repaired by the former owner. Two reservations that held at one instant prevent that: a
 // repair needs both other shelves.
 Task<Status> Mailbox::confirm_reservations(std::bitset<kShelfCount> voters) {
-  struct Tally {
+  struct Counters {
     size_t reply_count = 0;
     size_t confirmation_count = 0;
   };
-  const auto tally = std::make_shared<Tally>();
+  const auto counters = std::make_shared<Counters>();
   for (size_t index = 0; index < kShelfCount; ++index) {
     if (!voters[index]) continue;
     reservation_.send_request(index, {.opcode = ShelfOpcode::kCheckReservation}, {},
-                              [this, tally](const Result<ByteSpan>& reply) {
-                                ++tally->reply_count;
-                                if (reply) ++tally->confirmation_count;
+                              [this, counters](const Result<ByteSpan>& reply) {
+                                ++counters->reply_count;
+                                if (reply) ++counters->confirmation_count;
                                 condition_.notify_all();
                               });
   }
   co_await condition_.wait_until([&] {
-    return tally->confirmation_count >= kShelfMajority || tally->reply_count == voters.count();
+    return counters->confirmation_count >= kShelfMajority ||
+           counters->reply_count == voters.count();
   });
-  if (tally->confirmation_count >= kShelfMajority) co_return Status();
+  if (counters->confirmation_count >= kShelfMajority) co_return Status();
   co_return make_error(ErrorCode::kUnavailable, "a shelf failed while the pool was being reserved");
 }
 

@@ -97,7 +97,7 @@ def test_status_tells_an_unreachable_owner_from_a_dead_one(
         assert (pool["state"], pool["owner_unreachable"]) == ("offline", False)
 
 
-def test_frozen_watchdog_does_not_blame_its_controller(
+def test_frozen_watchdog_raises_no_alert(
         pair: IsolatedPair, load: RecordedLoad) -> None:
     epoch = pair.get_pool()["epoch"]
     pair.pause_nodes(OWNER_WATCHDOG)

@@ -45,7 +45,7 @@ def test_both_controllers_start_at_once(
 
 @pytest.mark.load(hosts=32, queue_depth=256)
 @pytest.mark.parametrize("is_isolated", [False, True], ids=["connected", "isolated"])
-def test_thawed_owner_neither_writes_nor_serves_old_data(
+def test_resumed_owner_neither_writes_nor_serves_old_data(
         pair: IsolatedPair, load: RecordedLoad, is_isolated: bool) -> None:
     # Half of the hosts miss the takeover, and keep sending to OWNER while the others overwrite.
     pair.network.drop_packets([PARTNER], [HOST], condition=HALF_OF_HOST_PORTS)

@@ -106,7 +106,7 @@ size_t draw_slot_index(const Fault& fault) {
 }
 
 // Returns the path of a data disk in the fault's shelf, if the DamageBudget allows its loss.
-std::optional<std::string> draw_expendable_data_disk(const Fault& fault) {
+std::optional<std::string> draw_data_disk_to_damage(const Fault& fault) {
   const size_t slot_index = draw_slot_index(fault);
   if (!fault.damage.try_damage_data_disk(fault.shelf_index, slot_index)) return std::nullopt;
   std::string path = fault.get_shelf().get_disk_path(fmt::format("data{}", slot_index));
@@ -115,7 +115,7 @@ std::optional<std::string> draw_expendable_data_disk(const Fault& fault) {
 }
 
 Task<> wipe_data_disk(Fault fault) {
-  const std::optional<std::string> path = draw_expendable_data_disk(fault);
+  const std::optional<std::string> path = draw_data_disk_to_damage(fault);
   if (path) co_await wipe_disk(fault, *path);
 }
 
@@ -133,7 +133,7 @@ Task<> install_data_disk(Fault fault) {
 
 Task<> corrupt_data_disk(Fault fault) {
   Storage& storage = fault.get_shelf().get_storage();
-  const std::optional<std::string> path = draw_expendable_data_disk(fault);
+  const std::optional<std::string> path = draw_data_disk_to_damage(fault);
   if (!path || std::ranges::count(storage.list_paths(), *path) == 0) co_return;
   Random& random = fault.context.random;
   const double page_probability = random.draw_bool() ? 0.05 : 1.0;
@@ -155,7 +155,7 @@ Task<> apply_disk_conditions(Fault fault, DiskConditions conditions) {
 }
 
 Task<> lose_or_misdirect_writes(Fault fault) {
-  const std::optional<std::string> path = draw_expendable_data_disk(fault);
+  const std::optional<std::string> path = draw_data_disk_to_damage(fault);
   if (!path) co_return;
   const DiskConditions conditions{.lost_write_probability = 0.3,
                                   .misdirected_write_probability = 0.3,
