@@ -54,7 +54,8 @@ TEST(IndexGenerationTest, BatchMergesZeroedRangesAndMarksPartialBlocks) {
   index.add_zeroes(1, 88, 8);
   index.add_sectors(1, 8, 9, make_sector_ref(ring, 128));
 
-  const CheckpointBatch batch = index.make_batch(ring);
+  CheckpointBatch batch = index.make_batch(ring);
+  std::ranges::sort(batch.writes, {}, &BlockWrite::get_key);
   ASSERT_EQ(batch.zeroed_ranges.size(), 1);
   EXPECT_EQ(batch.zeroed_ranges[0].first_block, 10);
   EXPECT_EQ(batch.zeroed_ranges[0].block_count, 3);
