@@ -43,5 +43,6 @@ if(PAIRSTORE_BUILD_TESTS)
   find_package(GTest REQUIRED)
   include(GoogleTest)
   enable_testing()
+  add_custom_target(test_programs)  # All that CTest and tests/fuzz/run.sh run.
   pairstore_add_subdirectories(tests)
 endif()

@@ -38,7 +38,7 @@ run_stage() {
       ;;
     sanitizers)
       configure_sanitizer_tree
-      build_tree build/asan
+      build_tree build/asan test_programs
       run_unit_tests build/asan
       tests/fuzz/run.sh build/asan
       ;;
