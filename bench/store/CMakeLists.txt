@@ -1,5 +1,7 @@
-foreach(program IN ITEMS store_drain store_scale)
-  add_executable(${program} ${program}.cc store_driver.cc)
-  target_link_libraries(${program} PRIVATE pairstore_log_store pairstore_load
-                                           pairstore_shelf pairstore_shelf_client CLI11::CLI11)
+add_library(store_driver STATIC store_driver.cc)
+target_link_libraries(store_driver PUBLIC pairstore_log_store pairstore_load pairstore_shelf
+                                          pairstore_shelf_client CLI11::CLI11)
+foreach(program IN ITEMS store_drain store_scale stripes_benchmark)
+  add_executable(${program} ${program}.cc)
+  target_link_libraries(${program} PRIVATE store_driver)
 endforeach()

@@ -17,6 +17,10 @@ class ShelfThread {
         thread_([this] { runtime_->run(); }) {}
   ~ShelfThread() { runtime_->stop(); }
 
+  void freeze_loop(Duration duration) {
+    runtime_->post([duration] { std::this_thread::sleep_for(duration); });
+  }
+
  private:
   std::unique_ptr<UringRuntime> runtime_;
   std::unique_ptr<ShelfServer> server_;

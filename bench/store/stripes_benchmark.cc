@@ -3,11 +3,9 @@
 
 #include <filesystem>
 #include <random>
-#include <thread>
 
 #include "io/condition.h"
-#include "shelf/shelf_server.h"
-#include "shelf_client/shelf_reservation.h"
+#include "local_shelves.h"
 #include "stripes/segment_array.h"
 #include "uring/uring_runtime.h"
 
@@ -20,37 +18,6 @@ constexpr size_t kBlocksPerAppend = 64;
 constexpr size_t kBlocksPerRead = 2;
 constexpr size_t kReaderCount = 128;
 constexpr size_t kReadsPerReader = 1000;
-
-template <typename T>
-T get_value_or_exit(Result<T> result) {
-  if (result) return std::move(*result);
-  fmt::print(stderr, "{}\n", result.error().message);
-  std::quick_exit(1);
-}
-
-Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
-class ShelfThread {
- public:
-  ShelfThread(const PoolLocator& pool, size_t shelf_index)
-      : runtime_(get_value_or_exit(UringRuntime::create())),
-        server_(get_value_or_exit(start_shelf_server(*runtime_, pool, shelf_index))),
-        thread_([this] { runtime_->run(); }) {}
-  ~ShelfThread() { runtime_->stop(); }
-
-  void freeze_loop(Duration duration) {
-    runtime_->post([duration] { std::this_thread::sleep_for(duration); });
-  }
-
- private:
-  std::unique_ptr<UringRuntime> runtime_;
-  std::unique_ptr<ShelfServer> server_;
-  std::jthread thread_;
-};
 
 class Benchmark {
  public:
