@@ -16,9 +16,9 @@ MutableByteSpan get_sector(MutableByteSpan block, size_t index) {
 
 BlockCipher::BlockCipher(const std::optional<PoolKey>& key) {
   if (!key) return;
-  static const bool kIsInitialized = gcry_check_version(GCRYPT_VERSION) != nullptr;
+  static const bool is_initialized = gcry_check_version(GCRYPT_VERSION) != nullptr;
   gcry_cipher_hd_t cipher = nullptr;
-  PAIRSTORE_CHECK(kIsInitialized &&
+  PAIRSTORE_CHECK(is_initialized &&
                   gcry_cipher_open(&cipher, GCRY_CIPHER_AES256, GCRY_CIPHER_MODE_XTS, 0) == 0);
   cipher_.reset(cipher, gcry_cipher_close);
   PAIRSTORE_CHECK(gcry_cipher_setkey(cipher, key->data(), sizeof(PoolKey)) == 0);

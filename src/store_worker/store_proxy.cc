@@ -69,6 +69,7 @@ void StoreProxy::create_backend(Epoch epoch) {
           [this](const Error& error) {
             post_to_pool_loop([this, error] { reservation_.handle_reservation_conflict(error); });
           }};
+  // NOLINTNEXTLINE(modernize-make-unique): it cannot take designated initializers.
   backend_.reset(new Backend{.disks = {worker_.get_state().shelves, epoch, std::move(callbacks)}});
   backend_->store.emplace(StoreEnvironment{
       .runtime = loop_.get_runtime(),
