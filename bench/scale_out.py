@@ -194,6 +194,20 @@ def find_event_pauses(events: list[JsonObject], reports: list[JsonObject]) -> Js
     return pauses
 
 
+def compute_write_rate(reports: list[JsonObject]) -> float:
+    """Return the total writes per second of the period in which all load machines ran."""
+    start_time = max(report["start_time"] for report in reports)
+    end_time = min(report["start_time"] + report["duration_seconds"] for report in reports)
+    if end_time - start_time < 1:
+        raise SystemExit("the loads did not overlap; give them the same --start-time")
+    mean_counts = (
+        statistics.fmean(
+            interval["write_count"] for interval in report["timeline"][:-1]
+            if start_time <= report["start_time"] + interval["start_seconds"] < end_time)
+        for report in reports)
+    return sum(mean_counts) / TIMELINE_INTERVAL_SECONDS
+
+
 def merge_reports(cluster: Cluster, arguments: argparse.Namespace) -> None:
     """Combine the outputs of the network, load and faults steps of all machines."""
     plan = read_plan(cluster)
@@ -206,7 +220,7 @@ def merge_reports(cluster: Cluster, arguments: argparse.Namespace) -> None:
         network_rates[flow["sender"]] += flow["megabytes_per_second"]
     if len(reports) != len(plan["load_machines"]):
         raise SystemExit(f"expected {len(plan['load_machines'])} reports, got {len(reports)}")
-    rate = sum(report["write"]["per_second"] for report in reports)
+    rate = compute_write_rate(reports)
     start_times = [report["start_time"] for report in reports]
     summed_keys = ("offered_per_second", "host_count", "error_count", "mismatch_count")
     print(json.dumps({
@@ -216,7 +230,6 @@ def merge_reports(cluster: Cluster, arguments: argparse.Namespace) -> None:
         "writes_per_second_per_pair": rate / plan["pair_count"],
         "network_megabytes_per_second_by_sender": network_rates,
         **{key: sum(report[key] for report in reports) for key in summed_keys},
-        # The sum of the rates is valid only if this is small beside the duration.
         "start_spread_seconds": max(start_times) - min(start_times),
         "median_machine_p99_us": statistics.median(report["write"]["p99_us"] for report in reports),
         "worst_machine_p99_us": max(report["write"]["p99_us"] for report in reports),
