@@ -12,7 +12,7 @@ run_unit_tests() {
 
 # Each test runs a cluster of at least seven processes.
 run_pytest() {
-  /usr/bin/python3 -m pytest -q -n $((JOB_COUNT / 4 + 1)) "$@"
+  /usr/bin/python3 -m pytest -q -n $(((JOB_COUNT + 6) / 4)) "$@"
 }
 
 build_release_tree() {
