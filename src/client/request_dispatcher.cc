@@ -123,6 +123,7 @@ void RequestDispatcher::send_request(Request& request) {
   ++request.send_count;
   request.needs_retry = false;
   channel_.send_request(header, request.get_payload());
+  clock_.request_polling();
 }
 
 void RequestDispatcher::handle_reply(const HostReply& reply, ByteSpan payload) {

@@ -8,7 +8,8 @@ namespace pairstore {
 
 MirrorReceiver::MirrorReceiver(Clock& clock, Replica& replica,
                                std::unique_ptr<Connection> connection, Callback<> on_change)
-    : replica_(replica),
+    : clock_(clock),
+      replica_(replica),
       connection_(std::move(connection)),
       on_change_(std::move(on_change)),
       acknowledgement_timer_(clock.create_timer([this] { send_acknowledgement(); })) {
@@ -119,6 +120,12 @@ Status MirrorReceiver::handle_append(FrameType type, ByteSpan body) {
 
 void MirrorReceiver::send_acknowledgement() {
   if (is_closed_) return;
+  // Large batches mean deep queues, which hide a wake-up.
+  constexpr uint64_t kMaxPolledBatchSize = 128 * kKiB;
+  if (received_offset_ - std::exchange(acknowledged_offset_, received_offset_) <
+      kMaxPolledBatchSize) {
+    clock_.request_polling();
+  }
   const MirrorAck ack{.head_offset = replica_.get_ring().get_head().offset, .check_id = check_id_};
   connection_->send_frame(FrameType::kMirrorAck, {view_struct_bytes(ack)});
 }

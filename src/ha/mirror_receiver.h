@@ -30,6 +30,7 @@ class MirrorReceiver {
   Status handle_append(FrameType type, ByteSpan body);
   void send_acknowledgement();
 
+  Clock& clock_;
   Replica& replica_;
   std::unique_ptr<Connection> connection_;
   Callback<> on_change_;
@@ -38,6 +39,7 @@ class MirrorReceiver {
   bool has_start_ = false;
   bool is_closed_ = false;
   uint64_t received_offset_ = 0;
+  uint64_t acknowledged_offset_ = 0;
   uint64_t check_id_ = 0;
 };
 

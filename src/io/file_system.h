@@ -29,6 +29,9 @@ class DiskFile {
                      Callback<Status> on_complete) = 0;
   // Makes every completed write durable. After a failure those writes may be lost.
   virtual void sync(Callback<Status> on_complete) = 0;
+  // A hint that durable writes should not have to allocate space. Blocks, and requires that no
+  // operation is outstanding.
+  virtual void allocate_space() {}
 };
 
 // A shared mapping of part of a file. Stores survive a process crash. After a power loss each page

@@ -40,6 +40,7 @@ Status DiskSet::open_disks(const PoolLocator& pool, size_t shelf_index) {
     ShelfDiskConfig config = make_disk_config(pool, shelf_index, disk_index);
     auto file = runtime_.open_disk_file(config.path, kDiskLabelSize + config.size_bytes);
     if (!file && file.error().is_retryable()) return forward_error(file);
+    if (file && disk_index == kLogDiskIndex) (*file)->allocate_space();
     is_any_file_open = is_any_file_open || file.has_value();
     disks_.push_back(std::make_unique<ShelfDisk>(runtime_, std::move(config), std::move(file)));
   }

@@ -72,6 +72,9 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
         return;
       }
     }
+    if (request.disk_index < kFirstDataDiskIndex || request.opcode == ShelfOpcode::kRead) {
+      runtime_.request_polling();
+    }
     dispatch_request(request, payload);
   }
 

@@ -143,6 +143,7 @@ void StoreProxy::read_blocks(BlockRange range, MutableByteSpan destination,
                              Callback<Status> on_complete) {
   loop_.post_to_worker(
       [this, range, destination, on_result = bind_to_pool_loop(std::move(on_complete))]() mutable {
+        loop_.get_runtime().request_polling();
         backend_->store->read_blocks(range, destination, std::move(on_result));
       });
 }

@@ -17,6 +17,7 @@ constexpr size_t kCompactionRatio = 4;
 }  // namespace
 
 BufferPool::~BufferPool() {
+  if (arena_ != nullptr) return;
   for (const auto& free_list : free_lists_) {
     for (std::byte* data : free_list) ::operator delete(data, kAlignment);
   }
@@ -27,6 +28,7 @@ BufferPool::Buffer BufferPool::acquire_buffer(size_t min_capacity) {
   const Releaser releaser{this, capacity};
   auto& free_list = free_lists_[std::countr_zero(capacity)];
   if (free_list.empty()) {
+    if (arena_ != nullptr) return {arena_->allocate_bytes(capacity), releaser};
     return {static_cast<std::byte*>(::operator new(capacity, kAlignment)), releaser};
   }
   Buffer buffer(free_list.back(), releaser);
@@ -36,7 +38,7 @@ BufferPool::Buffer BufferPool::acquire_buffer(size_t min_capacity) {
 }
 
 void BufferPool::release_buffer(std::byte* data, size_t capacity) {
-  if (free_bytes_ + capacity > kMaxFreeBytes) {
+  if (arena_ == nullptr && free_bytes_ + capacity > kMaxFreeBytes) {
     ::operator delete(data, kAlignment);
     return;
   }

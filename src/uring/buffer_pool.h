@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "uring/huge_page_arena.h"
 
 namespace pairstore {
 
@@ -19,7 +20,8 @@ class BufferPool {
   };
   using Buffer = std::unique_ptr<std::byte, Releaser>;
 
-  BufferPool() = default;
+  // With an arena, buffers come from it and are never freed.
+  explicit BufferPool(HugePageArena* arena = nullptr) : arena_(arena) {}
   BufferPool(const BufferPool&) = delete;
   BufferPool& operator=(const BufferPool&) = delete;
   ~BufferPool();
@@ -29,6 +31,7 @@ class BufferPool {
  private:
   void release_buffer(std::byte* data, size_t capacity);
 
+  HugePageArena* arena_;
   std::array<std::vector<std::byte*>, 64> free_lists_;  // By the base-2 logarithm of the capacity.
   size_t free_bytes_ = 0;
 };

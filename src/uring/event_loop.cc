@@ -8,8 +8,15 @@ namespace pairstore {
 namespace {
 
 constexpr Duration kMaxBackgroundDuration = std::chrono::milliseconds(10);
+// Enough for the first disk log writes after a takeover.
+constexpr size_t kInitialDiskBufferSize = 4 * kMiB;
 
 }  // namespace
+
+BufferPool& EventLoop::get_disk_buffer_pool() {
+  disk_buffer_arena_.reserve_bytes(kInitialDiskBufferSize);
+  return disk_buffer_pool_;
+}
 
 void EventLoop::run_iteration(Duration max_wait) {
   wait_for_events(max_wait);

@@ -28,7 +28,9 @@ class EventLoop {
   [[nodiscard]] TimePoint get_time() const { return timers_.get_time(); }
   [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
   [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
+  void request_polling() { poll_policy_.record_request(wake_time_); }
   BufferPool& get_buffer_pool() { return buffer_pool_; }
+  BufferPool& get_disk_buffer_pool();
 
  private:
   friend class EventSource;
@@ -44,6 +46,8 @@ class EventLoop {
   FileDescriptor epoll_;
   CallbackQueue& callbacks_;
   BufferPool buffer_pool_;
+  HugePageArena disk_buffer_arena_;
+  BufferPool disk_buffer_pool_{&disk_buffer_arena_};
   TimerQueue timers_;
   PollPolicy poll_policy_;
   TimePoint wake_time_;

@@ -114,6 +114,23 @@ Result<LockedFile> open_locked_file(const std::string& path, uint64_t size_if_cr
   return LockedFile{path, std::move(file), size_if_created};
 }
 
+void fill_holes(const LockedFile& file) {
+  struct alignas(kBlockSize) Zeros {
+    std::array<std::byte, kMiB> bytes;
+  };
+  const auto zeros = std::make_unique<const Zeros>();
+  const int descriptor = file.descriptor.get();
+  const auto file_size = static_cast<off_t>(file.size_bytes);
+  for (off_t hole = lseek(descriptor, 0, SEEK_HOLE); hole >= 0 && hole < file_size;) {
+    const off_t next_data = lseek(descriptor, hole, SEEK_DATA);
+    const size_t length =
+        std::min<size_t>((next_data < 0 ? file_size : next_data) - hole, sizeof(Zeros));
+    const ssize_t written_size = pwrite(descriptor, zeros.get(), length, hole);
+    if (written_size <= 0) return;
+    hole = lseek(descriptor, hole + written_size, SEEK_HOLE);
+  }
+}
+
 Status check_file_intact(const LockedFile& file) {
   // No timestamp is requested: since Linux 6.13 that makes the next write update the inode.
   struct statx attributes{};

@@ -21,6 +21,9 @@ Result<LockedFile> open_locked_file(const std::string& path, uint64_t size_if_cr
 // Fails if file has been removed or truncated. The kernel lets writes to such a file succeed.
 Status check_file_intact(const LockedFile& file);
 
+// Writes zeros to the holes of a sparse file, up to the first error.
+void fill_holes(const LockedFile& file);
+
 // Implements FileSystem::map_file().
 Result<std::unique_ptr<MappedRegion>> map_file_range(const std::string& path, uint64_t offset,
                                                      size_t length);

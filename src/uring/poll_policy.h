@@ -3,15 +3,15 @@
 #include <algorithm>
 
 #include "base/types.h"
-
 namespace pairstore {
 
 // Decides whether an idle event loop polls or blocks. Polling saves the wake-up of a halted core,
-// but only pays while events are frequent and no other thread needs the core. The constants are
-// measured in journal/0011-event-loop.md.
+// but only pays while a host waits, events are frequent and no other thread needs the core. The
+// constants are measured in journal/0011-event-loop.md.
 class PollPolicy {
  public:
   static constexpr Duration kPollWindow = std::chrono::microseconds(200);
+  static constexpr Duration kRequestDuration = std::chrono::microseconds(400);
   static constexpr Duration kMaxMeanWorkDuration = std::chrono::microseconds(60);
   static constexpr Duration kContentionThreshold = std::chrono::microseconds(500);
   static constexpr Duration kContentionBackoff = std::chrono::milliseconds(100);
@@ -19,10 +19,13 @@ class PollPolicy {
   // Returns until when a loop that becomes idle at now polls.
   [[nodiscard]] TimePoint get_poll_deadline(TimePoint now) const {
     return credit_ >= kMinCredit && mean_work_duration_ < kMaxMeanWorkDuration &&
-                   now >= backoff_end_time_
+                   now >= backoff_end_time_ && now < request_end_time_
                ? now + kPollWindow
                : now;
   }
+
+  // See Clock::request_polling().
+  void record_request(TimePoint time) { request_end_time_ = time + kRequestDuration; }
 
   // The loop was idle for idle_time, until an event or else until a timer's deadline.
   void record_wait(Duration idle_time, bool has_event) {
@@ -54,6 +57,7 @@ class PollPolicy {
   int credit_ = 0;
   Duration mean_work_duration_{};
   TimePoint backoff_end_time_;
+  TimePoint request_end_time_;
 };
 
 }  // namespace pairstore

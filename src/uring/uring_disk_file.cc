@@ -61,7 +61,7 @@ class UringDiskFile final : public DiskFile, private EventSource {
  public:
   UringDiskFile(EventLoop& loop, LockedFile file, const io_uring& ring)
       : EventSource(loop),
-        buffer_pool_(loop.get_buffer_pool()),
+        buffer_pool_(loop.get_disk_buffer_pool()),
         file_(std::move(file)),
         ring_(ring) {}
 
@@ -94,6 +94,8 @@ class UringDiskFile final : public DiskFile, private EventSource {
   void sync(Callback<Status> on_complete) override {
     queue_operation(OperationType::kSync, 0, 0).on_status = std::move(on_complete);
   }
+
+  void allocate_space() override { fill_holes(file_); }
 
  private:
   Operation& queue_operation(OperationType type, uint64_t offset, size_t length) {

@@ -70,6 +70,7 @@ class LinuxRuntime final : public UringRuntime {
   [[nodiscard]] Duration get_busy_time() const override { return loop_.get_busy_time(); }
   [[nodiscard]] TimePoint get_time() const override { return loop_.get_time(); }
   [[nodiscard]] TimePoint get_wake_time() const override { return loop_.get_wake_time(); }
+  void request_polling() override { loop_.request_polling(); }
 
   std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override {
     return loop_.get_clock().create_timer(std::move(on_expiry));

@@ -80,6 +80,42 @@ TEST_F(EventLoopTest, CallbacksPostedBeforeStopRunInOrder) {
   EXPECT_EQ(next_index, 10000);
 }
 
+TEST_F(EventLoopTest, WorkerAndParentReceiveCallbacksInOrder) {
+  constexpr int kCallbackCount = 10000;
+  const auto worker = runtime_->start_worker().value();
+  int worker_index = 0;
+  int parent_index = 0;
+  for (int index = 0; index < kCallbackCount; ++index) {
+    worker->post_to_worker([&, index] {
+      EXPECT_EQ(worker_index++, index);
+      worker->post_to_parent([&, index] { EXPECT_EQ(parent_index++, index); });
+    });
+    if (index % 100 == 0) run_for(std::chrono::microseconds(100));  // Lets both loops block.
+  }
+  worker->run_on_worker([] {});
+  EXPECT_EQ(worker_index, kCallbackCount);
+  EXPECT_TRUE(run_until([&] { return parent_index == kCallbackCount; }));
+}
+
+TEST_F(EventLoopTest, ProgressCounterStopsWhileTheWorkerHangs) {
+  std::atomic<uint64_t> counter = 0;
+  runtime_->set_progress_counter(&counter);
+  std::atomic<bool> is_hanging = false;
+  const auto worker = runtime_->start_worker().value();
+  worker->post_to_worker([&] {
+    is_hanging = true;
+    is_hanging.wait(true);
+  });
+  EXPECT_TRUE(run_until([&] { return is_hanging.load(); }));
+
+  const uint64_t counter_at_hang = counter;
+  run_for(std::chrono::milliseconds(200));
+  EXPECT_LE(counter, counter_at_hang + 1);
+  is_hanging = false;
+  is_hanging.notify_one();
+  EXPECT_TRUE(run_until([&] { return counter >= counter_at_hang + 4; }));
+}
+
 TEST_F(EventLoopTest, BootIdIsStableAndRandomValuesDiffer) {
   EXPECT_EQ(runtime_->get_boot_id(), UringRuntime::create().value()->get_boot_id());
   EXPECT_NE(runtime_->generate_random(), runtime_->generate_random());
@@ -90,7 +126,10 @@ class PollPolicyTest : public testing::Test {
   void record_events(int event_count, Duration interval) {
     for (int index = 0; index < event_count; ++index) policy_.record_wait(interval, true);
   }
-  bool is_polling() { return policy_.get_poll_deadline(now_) > now_; }
+  bool is_polling() {
+    policy_.record_request(now_);
+    return policy_.get_poll_deadline(now_) > now_;
+  }
 
   PollPolicy policy_;
   TimePoint now_{std::chrono::hours(1)};
@@ -103,6 +142,13 @@ TEST_F(PollPolicyTest, PollsOnlyWhileEventsAreFrequent) {
   EXPECT_TRUE(is_polling());
   record_events(10, PollPolicy::kPollWindow * 2);
   EXPECT_FALSE(is_polling());
+}
+
+TEST_F(PollPolicyTest, StopsWhenNoHostWaits) {
+  record_events(100, PollPolicy::kPollWindow / 2);
+  EXPECT_TRUE(is_polling());
+  now_ += PollPolicy::kRequestDuration;
+  EXPECT_EQ(policy_.get_poll_deadline(now_), now_);
 }
 
 TEST_F(PollPolicyTest, BacksOffWhileAnotherThreadUsesTheCore) {

@@ -61,6 +61,26 @@ TEST_F(FileSystemTest, NoCallbackRunsAfterOneDestroysTheFile) {
   EXPECT_EQ(callback_count, 1);
 }
 
+TEST_F(FileSystemTest, AllocatingSpaceFillsHolesAndKeepsData) {
+  Bytes expected(file_->get_size());
+  const auto block = std::span(expected).subspan(300 * kBlockSize, kBlockSize);
+  std::ranges::fill(block, std::byte{7});
+  bool is_written = false;
+  file_->write(300 * kBlockSize, block, Durability::kVolatile,
+               [&](const Status& status) { is_written = status.has_value(); });
+  ASSERT_TRUE(run_until([&] { return is_written; }));
+
+  file_->allocate_space();
+  struct stat attributes{};
+  ASSERT_EQ(stat(path_.c_str(), &attributes), 0);
+  EXPECT_GE(attributes.st_blocks * S_BLKSIZE, attributes.st_size);
+  Bytes actual;
+  file_->read(0, expected.size(),
+              [&](Result<ByteSpan> data) { actual = copy_bytes(data.value()); });
+  ASSERT_TRUE(run_until([&] { return !actual.empty(); }));
+  EXPECT_TRUE(actual == expected);
+}
+
 TEST_F(FileSystemTest, DiskFileIsExclusive) {
   const auto second_file = runtime_->open_disk_file(path_, kBlockSize);
   ASSERT_FALSE(second_file);
