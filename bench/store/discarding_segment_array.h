@@ -63,6 +63,8 @@ class DiscardingSegmentArray final : public SegmentArray {
     return blocks.size();
   }
 
+  void set_urgency(double /*urgency*/) override {}
+
   void confirm_checkpoint() override {
     for (const BlockAddress address : replaced_addresses_) disks_.metadata_blocks.erase(address);
     replaced_addresses_ = std::exchange(blob_addresses_, {});

@@ -68,6 +68,8 @@ inline void copy_into(MutableByteSpan destination, ByteSpan source) {
 
 void append_bytes(Bytes& destination, ByteSpan source);
 
+size_t get_total_size(std::span<const ByteSpan> parts);
+Bytes concatenate_bytes(std::span<const ByteSpan> parts);
 bool is_all_zero(ByteSpan bytes);
 
 }  // namespace pairstore

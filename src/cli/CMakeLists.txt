@@ -14,5 +14,6 @@ set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
 add_executable(pairstore main/main.cc)
 target_link_libraries(pairstore PRIVATE pairstore_cli)
 if(NOT PAIRSTORE_SANITIZERS)  # Sanitizers bring their own allocator.
+  target_sources(pairstore PRIVATE main/allocator_options.cc)
   target_link_libraries(pairstore PRIVATE mimalloc)
 endif()

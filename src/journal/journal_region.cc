@@ -10,8 +10,7 @@ namespace {
 
 constexpr std::array<char, 8> kMagic{'P', 'S', 'J', 'O', 'U', 'R', 'N', 'L'};
 constexpr uint32_t kFormatVersion = 1;
-constexpr uint64_t kPrefaultStep = kMiB;
-constexpr uint64_t kPrefaultSize = 2 * kMiB;
+constexpr uint64_t kPrefaultStep = 4 * kMiB;
 
 }  // namespace
 
@@ -72,7 +71,7 @@ void JournalRegion::prefault_ahead_of_head() {
   const uint64_t offset = align_up(ring_.get_head().offset, kPrefaultStep);
   if (std::exchange(prefaulted_offset_, offset) == offset) return;
   mapping_->prefault(kBlockSize + (offset % ring_.get_capacity()),
-                     ring_.get_contiguous_bytes(offset, offset + kPrefaultSize).size());
+                     ring_.get_contiguous_bytes(offset, offset + kPrefaultStep).size());
 }
 
 Status JournalRegion::close() {

@@ -27,6 +27,7 @@ class JournalRing {
   [[nodiscard]] const JournalPosition& get_head() const { return head_; }
   [[nodiscard]] const JournalPosition& get_tail() const { return tail_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return head_.offset - tail_.offset; }
+  [[nodiscard]] bool is_half_full() const { return get_used_bytes() >= get_capacity() / 2; }
   [[nodiscard]] uint64_t get_free_bytes() const { return get_offset_limit() - head_.offset; }
   [[nodiscard]] uint64_t get_offset_limit() const {
     return align_down(tail_.offset, kBlockSize) + get_capacity();

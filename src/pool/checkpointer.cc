@@ -4,12 +4,13 @@
 
 #include "base/test_hooks.h"
 #include "pool/sector_reader.h"
-
 namespace pairstore {
 namespace {
 
 constexpr size_t kMaxPendingReadCount = 64;
 constexpr size_t kBlocksPerYield = 32;
+// The disks first serve the requests that have accumulated during the takeover.
+constexpr Duration kMaxStartDelay = std::chrono::milliseconds(30);
 
 }  // namespace
 
@@ -46,7 +47,10 @@ bool Checkpointer::has_sealed_generation() const {
 }
 
 Task<> Checkpointer::run_checkpoints() {
-  co_await yield_to_event_loop(dependencies_.clock);
+  const double start_delay_share =
+      1 - CheckpointUrgency::get_fill_urgency(dependencies_.state.get_ring());
+  co_await sleep_for(dependencies_.clock, kYieldDelay + std::chrono::duration_cast<Duration>(
+                                                            kMaxStartDelay * start_delay_share));
   while (true) {
     co_await condition_.wait_until([this] { return has_sealed_generation() || is_requested_; },
                                    dependencies_.interval);
@@ -77,6 +81,7 @@ Task<Status> Checkpointer::checkpoint_oldest_generation() {
   record_probe("checkpoint.started");
   CheckpointBatch batch = generation.index.make_batch(state.get_ring());
   batch.metadata = view_as_bytes(generation.metadata);
+  batch.urgency = urgency_.choose_urgency(state.get_ring());
   const Bytes assembled_blocks = co_await assemble_partial_blocks(batch);
   const Result<std::string> root = co_await dependencies_.store.write_checkpoint(batch);
   if (!root) co_return forward_error(root);

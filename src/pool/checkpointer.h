@@ -1,6 +1,7 @@
 #pragma once
 
 #include "io/condition.h"
+#include "pool/checkpoint_urgency.h"
 #include "pool/journal_writer.h"
 
 namespace pairstore {
@@ -25,6 +26,7 @@ class Checkpointer {
   void request_checkpoint();
   void handle_seal();
   void handle_commit();
+  void record_request(const HostRequest& request) { urgency_.record_request(request); }
 
   // The duration of the last checkpoint, or of the running one if that is longer.
   [[nodiscard]] Duration get_checkpoint_duration() const;
@@ -37,6 +39,7 @@ class Checkpointer {
   Task<Bytes> assemble_partial_blocks(CheckpointBatch& batch);
 
   Dependencies dependencies_;
+  CheckpointUrgency urgency_;
   bool is_requested_ = false;
   std::optional<uint64_t> awaited_commit_offset_;
   size_t pending_read_count_ = 0;

@@ -22,12 +22,14 @@ class FairQueue {
   [[nodiscard]] bool is_empty() const { return requests_.empty(); }
   [[nodiscard]] const QueuedRequest& get_front() const { return requests_.begin()->second; }
 
-  void push_request(const RequestContext& context, ByteSpan payload, uint64_t weight) {
+  // Returns true if the request is now the front.
+  bool push_request(const RequestContext& context, ByteSpan payload, uint64_t weight) {
     uint64_t& finish_tag = last_finish_tags_[context.request.volume_id];
     finish_tag = std::max(finish_tag, virtual_time_) +
                  (get_record_size(payload.size()) * kMaxVolumeWeight / weight);
-    requests_.emplace(finish_tag,
-                      QueuedRequest{.context = context, .payload = copy_bytes(payload)});
+    const auto position = requests_.emplace(
+        finish_tag, QueuedRequest{.context = context, .payload = copy_bytes(payload)});
+    return position == requests_.begin();
   }
 
   void pop_front() {

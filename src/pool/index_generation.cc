@@ -6,16 +6,16 @@
 namespace pairstore {
 namespace {
 
+uint64_t get_ring_offset(SectorRef ref) { return (ref - kFirstRingSector) * kRecordAlignment; }
+
+}  // namespace
+
 bool is_contiguous(const BlockRefs& refs) {
   return refs[0] >= kFirstRingSector &&
          std::ranges::adjacent_find(refs, [](SectorRef ref, SectorRef next_ref) {
            return next_ref != ref + kSectorRefStride;
          }) == refs.end();
 }
-
-uint64_t get_ring_offset(SectorRef ref) { return (ref - kFirstRingSector) * kRecordAlignment; }
-
-}  // namespace
 
 SectorRef make_sector_ref(const JournalRing& ring, uint64_t journal_offset) {
   return kFirstRingSector +

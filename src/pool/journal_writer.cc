@@ -36,7 +36,9 @@ Status JournalWriter::append_record(RecordHeader header,
                                     absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
   header.epoch = epoch_;
   Status status = state_.apply_record(ring_.append_record(header, fill_payload));
-  if (ring_.get_head().offset - state_.get_generations().back().begin_offset >= generation_size_) {
+  // Under backpressure, larger checkpoints spread their fixed costs over more writes.
+  const uint64_t size_limit = ring_.is_half_full() ? 2 * generation_size_ : generation_size_;
+  if (ring_.get_head().offset - state_.get_generations().back().begin_offset >= size_limit) {
     seal_generation();
   }
   replication_.request_commit();

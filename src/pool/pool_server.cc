@@ -5,7 +5,8 @@
 namespace pairstore {
 
 PoolServer::PoolServer(Dependencies dependencies)
-    : state_(dependencies.state),
+    : clock_(dependencies.clock),
+      state_(dependencies.state),
       cipher_(dependencies.key),
       replies_(dependencies.replication, dependencies.reply_sink),
       writer_(dependencies.state, dependencies.replication, dependencies.epoch,
@@ -96,8 +97,10 @@ void PoolServer::handle_request(const RequestContext& context, ByteSpan payload)
 }
 
 void PoolServer::dispatch_request(const RequestContext& context, ByteSpan payload) {
+  checkpointer_.record_request(context.request);
   switch (context.request.opcode) {
     case HostOpcode::kRead:
+      clock_.request_polling();
       read_path_.handle_read(context);
       break;
     case HostOpcode::kMapAllocation:

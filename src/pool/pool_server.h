@@ -39,6 +39,7 @@ class PoolServer {
  private:
   void dispatch_request(const RequestContext& context, ByteSpan payload);
 
+  Clock& clock_;
   const PoolState& state_;
   BlockCipher cipher_;
   ReplyQueue replies_;

@@ -72,8 +72,16 @@ uint64_t read_sectors(const PoolState& state, Store& store, const SectorRead& re
   store_reads->on_complete = std::move(on_complete);
 
   uint64_t required_offset = state.get_read_barrier_offset();
+  const auto copy_from_journal = [&](std::byte* destination, SectorRef ref, size_t size) {
+    copy_into({destination, size}, {get_sector_data(state.get_ring(), ref), size});
+    required_offset = std::max(required_offset, get_journal_offset(state.get_ring(), ref));
+  };
   std::byte* next_sector = read.blocks.data();
   for (const BlockRefs& refs : blocks) {
+    if (is_contiguous(refs)) {
+      copy_from_journal(std::exchange(next_sector, next_sector + kBlockSize), refs[0], kBlockSize);
+      continue;
+    }
     const bool is_read_from_store = has_absent_sector(refs);
     for (const SectorRef ref : refs) {
       std::byte* destination = std::exchange(next_sector, next_sector + kSectorSize);
@@ -85,8 +93,7 @@ uint64_t read_sectors(const PoolState& state, Store& store, const SectorRead& re
       if (ref == kZeroSector) {
         std::memset(destination, 0, kSectorSize);
       } else {
-        std::memcpy(destination, get_sector_data(state.get_ring(), ref), kSectorSize);
-        required_offset = std::max(required_offset, get_journal_offset(state.get_ring(), ref));
+        copy_from_journal(destination, ref, kSectorSize);
       }
     }
   }

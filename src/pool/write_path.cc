@@ -6,13 +6,17 @@
 #include "base/test_hooks.h"
 #include "pool/access_changes.h"
 #include "protocol/frame.h"
-
 namespace pairstore {
 namespace {
 
 constexpr Duration kMinPacingHorizon = std::chrono::milliseconds(50);
 constexpr Duration kPacingBurst = std::chrono::milliseconds(1);
-constexpr uint64_t kMaxAdmittedBytesPerIteration = 512 * kKiB;
+// Paced requests are admitted this far ahead of the rate, so that they share system calls.
+constexpr Duration kPacingInterval = std::chrono::milliseconds(1);
+// A request that overtakes the whole queue is within its fair share, and does not wait for the next
+// interval.
+constexpr Duration kMaxOvertakingLead = std::chrono::milliseconds(25);
+constexpr uint64_t kMaxAdmittedBytesPerIteration = 256 * kKiB;
 constexpr int kExpiryChecksPerPeriod = 64;
 
 RecordHeader make_record_header(const HostRequest& request, RecordType type) {
@@ -58,9 +62,15 @@ WritePath::WritePath(const Dependencies& dependencies)
 
 void WritePath::handle_request(const RequestContext& context, ByteSpan payload) {
   if (answer_without_record(context)) return;
-  if (queue_.is_empty() && try_execute(context, payload)) return;
+  const bool has_backlog = !queue_.is_empty();
+  if (!has_backlog && check_admission_rate(kPacingInterval) && try_execute(context, payload)) {
+    clock_.request_polling();
+    return;
+  }
   const proto::VolumeLimits& limits = state_.get_catalog().get_limits(context.request.volume_id);
-  queue_.push_request(context, payload, get_volume_weight(limits));
+  const bool is_first = queue_.push_request(context, payload, get_volume_weight(limits));
+  if (has_backlog && is_first && try_admit_first_request(kMaxOvertakingLead))
+    clock_.request_polling();
 }
 
 void WritePath::record_client_activity(ClientId client_id) {
@@ -75,10 +85,17 @@ void WritePath::admit_queued_requests() {
       admission_timer_->start(kYieldDelay);
       return;
     }
-    const QueuedRequest& front = queue_.get_front();
-    if (!answer_without_record(front.context) && !try_execute(front.context, front.payload)) return;
-    queue_.pop_front();
+    if (!try_admit_first_request(kPacingInterval)) return;
   }
+}
+
+bool WritePath::try_admit_first_request(Duration max_lead) {
+  const QueuedRequest& first = queue_.get_front();
+  const bool is_admitted =
+      answer_without_record(first.context) ||
+      (check_admission_rate(max_lead) && try_execute(first.context, first.payload));
+  if (is_admitted) queue_.pop_front();
+  return is_admitted;
 }
 
 void WritePath::set_paused(bool is_paused) {
@@ -104,7 +121,7 @@ bool WritePath::answer_without_record(const RequestContext& context) {
 }
 
 bool WritePath::try_execute(const RequestContext& context, ByteSpan payload) {
-  if (is_paused_ || !check_admission_rate()) return false;
+  if (is_paused_) return false;
   const HostOpcode opcode = context.request.opcode;
   // A record before a command can move the command's record past the end of the ring.
   if (!writer_.has_space(opcode == HostOpcode::kWrite ? payload.size() : 2 * payload.size())) {
@@ -266,26 +283,26 @@ Result<std::optional<uint64_t>> WritePath::check_pool_space(const HostRequest& r
                     used_bytes, pool.capacity_bytes);
 }
 
-bool WritePath::check_admission_rate() {
+bool WritePath::check_admission_rate(Duration max_lead) {
   if (!next_admission_time_) return true;
-  const Duration delay = *next_admission_time_ - clock_.get_time();
-  if (delay <= Duration::zero()) return true;
+  const Duration lead = *next_admission_time_ - clock_.get_wake_time();
+  if (lead <= max_lead) return true;
   record_probe("write.paced");
-  admission_timer_->start(delay);
+  if (!admission_timer_->is_pending()) admission_timer_->start(lead);
   return false;
 }
 
 // Above half full, the remaining space is spread over the duration of one checkpoint. The rate
 // then falls as the journal fills, and meets the drain rate when one generation's space is left.
 void WritePath::charge_admission_rate(uint64_t record_size) {
-  if (ring_.get_used_bytes() < ring_.get_capacity() / 2) {
+  if (!ring_.is_half_full()) {
     next_admission_time_.reset();
     return;
   }
   const Duration horizon = std::max(checkpointer_.get_checkpoint_duration(), kMinPacingHorizon);
   const double share = static_cast<double>(record_size) /
                        static_cast<double>(writer_.get_available_bytes() + record_size);
-  const TimePoint earliest = clock_.get_time() - kPacingBurst;
+  const TimePoint earliest = clock_.get_wake_time() - kPacingBurst;
   next_admission_time_ =
       std::max(next_admission_time_.value_or(earliest), earliest) +
       std::min(std::chrono::duration_cast<Duration>(horizon * share), kMinPacingHorizon);

@@ -38,7 +38,8 @@ class WritePath {
  private:
   // Returns true if the request needs no record, and has been answered.
   bool answer_without_record(const RequestContext& context);
-  // Returns false if the request must wait.
+  // These return false if the request must wait.
+  bool try_admit_first_request(Duration max_lead);
   bool try_execute(const RequestContext& context, ByteSpan payload);
   bool try_execute_block_request(const RequestContext& context, ByteSpan payload);
   void execute_command(const RequestContext& context, ByteSpan payload);
@@ -51,8 +52,9 @@ class WritePath {
 
   // Returns the pool space to reserve for a block request, or nullopt if a checkpoint must decide.
   [[nodiscard]] Result<std::optional<uint64_t>> check_pool_space(const HostRequest& request) const;
-  // Returns false, and starts the pacing timer, if requests are ahead of the admission rate.
-  bool check_admission_rate();
+  // Returns false, and starts the pacing timer, if admission is more than max_lead ahead of its
+  // rate.
+  bool check_admission_rate(Duration max_lead);
   void charge_admission_rate(uint64_t record_size);
   void expire_sessions();
   void expire_session(ClientId client_id);

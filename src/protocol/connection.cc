@@ -51,8 +51,7 @@ class FramedConnection final : public Connection, private StreamHandler {
 
   void send_frame_parts(FrameType type, std::span<const ByteSpan> parts) override {
     if (close_error_) return;
-    size_t body_size = 0;
-    for (const ByteSpan part : parts) body_size += part.size();
+    const size_t body_size = get_total_size(parts);
     PAIRSTORE_CHECK(body_size <= kMaxFrameBodySize);
     const FrameHeader header{static_cast<uint32_t>(body_size), type};
     absl::InlinedVector<ByteSpan, 8> frame{view_struct_bytes(header)};

@@ -48,6 +48,8 @@ struct CheckpointBatch {
   std::vector<BlockRange> zeroed_ranges;  // Sorted and disjoint.
   std::vector<BlockWrite> writes;         // In any order, without duplicates.
   ByteSpan metadata;                      // Opaque: the volume catalog and the duplicate table.
+  // From 0 to 1: how much the checkpoint's speed matters, compared with the latency of other I/O.
+  double urgency = 1;
 };
 
 // How a volume differs from a base volume before end_block. Both lists are sorted.

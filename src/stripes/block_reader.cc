@@ -231,8 +231,8 @@ void BlockReader::repair_run(const Run& run, RowBuffer& rows) {
     std::memcpy(&data[index * kBlockSize], run.cells[index].destination, kBlockSize);
   }
   ++pending_repair_count_;
-  disk.queue.write(run.segment->get_disk_offset(run.column, run.first_row), data,
-                   Durability::kDurable,
+  disk.queue.write(run.segment->get_disk_offset(run.column, run.first_row),
+                   std::array{ByteSpan(data)}, Durability::kDurable,
                    [this, &disk, count = run.reconstructed_cell_count](const Status& status) {
                      --pending_repair_count_;
                      if (status) disk.repaired_block_count += count;

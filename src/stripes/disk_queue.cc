@@ -46,13 +46,14 @@ void DiskQueue::start_read(QueuedRead read) {
               });
 }
 
-void DiskQueue::write(uint64_t offset, ByteSpan data, Durability durability,
+void DiskQueue::write(uint64_t offset, std::span<const ByteSpan> parts, Durability durability,
                       Callback<Status> on_complete) {
-  if (queued_writes_.empty() && !overlaps_outstanding_write(offset, data.size())) {
-    start_write(offset, data, durability, std::move(on_complete));
+  if (queued_writes_.empty() && !overlaps_outstanding_write(offset, get_total_size(parts))) {
+    start_write(offset, parts, durability, std::move(on_complete));
   } else {
     record_probe("stripes.write_waits_for_overlapping_write");
-    queued_writes_.push_back({offset, copy_bytes(data), durability, std::move(on_complete)});
+    queued_writes_.push_back(
+        {offset, concatenate_bytes(parts), durability, std::move(on_complete)});
   }
 }
 
@@ -60,17 +61,18 @@ void DiskQueue::start_queued_writes() {
   while (!queued_writes_.empty()) {
     QueuedWrite& write = queued_writes_.front();
     if (overlaps_outstanding_write(write.offset, write.data.size())) return;
-    start_write(write.offset, write.data, write.durability, std::move(write.on_complete));
+    start_write(write.offset, std::array{ByteSpan(write.data)}, write.durability,
+                std::move(write.on_complete));
     queued_writes_.pop_front();
   }
 }
 
-void DiskQueue::start_write(uint64_t offset, ByteSpan data, Durability durability,
+void DiskQueue::start_write(uint64_t offset, std::span<const ByteSpan> parts, Durability durability,
                             Callback<Status> on_complete) {
-  const uint64_t end_offset = offset + data.size();
+  const uint64_t end_offset = offset + get_total_size(parts);
   write_offsets_by_end_.emplace(end_offset, offset);
   disks_.write(
-      address_, offset, std::span(&data, 1), durability,
+      address_, offset, parts, durability,
       track_write([this, end_offset, on_complete = std::move(on_complete)](Status status) mutable {
         write_offsets_by_end_.erase(end_offset);
         start_queued_writes();

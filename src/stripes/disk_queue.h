@@ -33,7 +33,8 @@ class DiskQueue {
   void read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete);
   // A write that overlaps an outstanding one starts after it, so an abandoned write cannot land on
   // an extent after the extent was reused.
-  void write(uint64_t offset, ByteSpan data, Durability durability, Callback<Status> on_complete);
+  void write(uint64_t offset, std::span<const ByteSpan> parts, Durability durability,
+             Callback<Status> on_complete);
   void sync(Callback<Status> on_complete);
   // Makes sure that a read is outstanding. An answer distinguishes a busy disk from a frozen one.
   void send_probe();
@@ -67,7 +68,7 @@ class DiskQueue {
 
   void start_read(QueuedRead read);
   void start_queued_reads();
-  void start_write(uint64_t offset, ByteSpan data, Durability durability,
+  void start_write(uint64_t offset, std::span<const ByteSpan> parts, Durability durability,
                    Callback<Status> on_complete);
   void start_queued_writes();
   [[nodiscard]] bool overlaps_outstanding_write(uint64_t offset, size_t length) const;

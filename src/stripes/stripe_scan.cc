@@ -10,7 +10,7 @@ constexpr uint32_t kRowsPerYield = 16;
 
 Task<Status> write_cells(Disk& disk, uint64_t offset, ByteSpan data) {
   Completion<Status> completion;
-  disk.queue.write(offset, data, Durability::kVolatile, completion.make_callback());
+  disk.queue.write(offset, std::array{data}, Durability::kVolatile, completion.make_callback());
   co_return co_await completion;
 }
 

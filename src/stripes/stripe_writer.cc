@@ -1,13 +1,14 @@
 #include "stripes/stripe_writer.h"
 
 #include "base/test_hooks.h"
+#include "protocol/shelf_protocol.h"
 
 namespace pairstore::stripes {
 namespace {
 
-// Disk log writes, reads and the reservation of a takeover queue behind this much.
-constexpr uint64_t kMaxPendingBytes = 1536 * kKiB;
-// Host requests share the event loop, so one iteration stops sending after this many bytes.
+static_assert(WriteWindow().get_max_write_size() <= kMaxDiskTransferSize);
+
+// Reads share the event loop, so one iteration stops sending after this many bytes.
 constexpr size_t kSendBytesPerIteration = 64 * kKiB;
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
@@ -18,7 +19,8 @@ StripeWriter::StripeWriter(Clock& clock, const DiskTable& disks)
     : clock_(clock),
       disks_(disks),
       progress_(clock),
-      send_timer_(clock.create_timer([this] { send_finished_stripes(); })) {}
+
+      send_timer_(clock.create_timer([this] { send_finished_groups(); })) {}
 
 Task<> StripeWriter::begin_checkpoint() {
   if (disks_of_failed_attempt_ == disks_.get_usable_disks()) {
@@ -82,44 +84,75 @@ void StripeWriter::add_to_attempt(const SegmentPointer& segment) {
 void StripeWriter::finish_stripe(SegmentId segment_id) {
   auto entry = open_stripes_.extract(segment_id);
   if (entry.empty()) return;
-  StripeBuffer& stripe = *finished_stripes_.emplace_back(std::move(entry.mapped()));
+  StripeGroup& group = open_groups_[segment_id];
+  StripeBuffer& stripe = *group.emplace_back(std::move(entry.mapped()));
   stripe.finish_stripe();
-  attempt_->pending_bytes += stripe.get_column(0).size() * stripe.get_segment().column_count;
-  if (!send_timer_->is_pending()) send_timer_->start(kYieldDelay);
+
+  const Segment& segment = stripe.get_segment();
+  const uint64_t next_row_count = segment.appended_row_count + segment.get_max_stripe_row_count() -
+                                  group.front()->get_first_row();
+  if (next_row_count * kBlockSize > window_.get_max_write_size() ||
+      !StripeBuffer::has_room_for_stripe(segment)) {
+    finish_group(segment_id);
+  }
 }
 
-void StripeWriter::send_finished_stripes() {
+void StripeWriter::finish_group(SegmentId segment_id) {
+  for (const auto& stripe :
+       finished_groups_.emplace_back(std::move(open_groups_.extract(segment_id).mapped()))) {
+    attempt_->pending_bytes += stripe->get_column(0).size() * stripe->get_segment().column_count;
+  }
+  schedule_send();
+}
+
+bool StripeWriter::can_send() const {
+  // The columns of a failed attempt are discarded.
+  return !finished_groups_.empty() &&
+         (attempt_->in_flight_bytes < window_.get_size() || !attempt_->status);
+}
+
+void StripeWriter::schedule_send() {
+  if (can_send() && !send_timer_->is_pending()) send_timer_->start(kYieldDelay);
+}
+
+void StripeWriter::send_finished_groups() {
   size_t sent_bytes = 0;
-  while (!finished_stripes_.empty() && sent_bytes < kSendBytesPerIteration) {
-    const StripeBuffer& stripe = *finished_stripes_.front();
-    sent_bytes += send_column(stripe, next_column_);
-    if (++next_column_ < stripe.get_segment().column_count) continue;
+  while (can_send() && sent_bytes < kSendBytesPerIteration) {
+    StripeGroup& group = finished_groups_.front();
+    sent_bytes += send_column(group, next_column_);
+    if (++next_column_ < group.front()->get_segment().column_count) continue;
     next_column_ = 0;
-    free_buffers_.push_back(std::move(finished_stripes_.front()));
-    finished_stripes_.pop_front();
+    std::ranges::move(group, std::back_inserter(free_buffers_));
+    finished_groups_.pop_front();
     progress_.notify_all();
   }
-  if (!finished_stripes_.empty()) send_timer_->start(kYieldDelay);
+  schedule_send();
 }
 
-size_t StripeWriter::send_column(const StripeBuffer& stripe, size_t column) {
-  const Segment& segment = stripe.get_segment();
-  const ByteSpan data = stripe.get_column(column);
+size_t StripeWriter::send_column(const StripeGroup& group, size_t column) {
+  const Segment& segment = group.front()->get_segment();
+  std::vector<ByteSpan> parts;
+  for (const auto& stripe : group) parts.push_back(stripe->get_column(column));
+  const size_t size = get_total_size(parts);
   if (!attempt_->status || segment.is_deleted || !segment.is_column_written(column)) {
-    attempt_->pending_bytes -= data.size();
+    attempt_->pending_bytes -= size;
     return 0;
   }
+  attempt_->in_flight_bytes += size;
   segment.disks[column]->queue.write(
-      segment.get_disk_offset(column, stripe.get_first_row()), data, Durability::kVolatile,
-      [this, attempt = attempt_, size = data.size()](const Status& status) {
+      segment.get_disk_offset(column, group.front()->get_first_row()), parts, Durability::kVolatile,
+      [this, attempt = attempt_, size, start_time = clock_.get_time()](const Status& status) {
+        if (status) window_.record_write(size, clock_.get_time() - start_time);
         attempt->pending_bytes -= size;
+        attempt->in_flight_bytes -= size;
         record_result(*attempt, status);
       });
-  return data.size();
+  return size;
 }
 
 void StripeWriter::record_result(Attempt& attempt, const Status& status) {
   if (attempt.status) attempt.status = status;
+  schedule_send();
   progress_.notify_all();
 }
 
@@ -138,7 +171,9 @@ void StripeWriter::handle_disk_change() {
   progress_.notify_all();
 }
 
-Task<> StripeWriter::wait_for_write_capacity() { return wait_for_completions(kMaxPendingBytes); }
+Task<> StripeWriter::wait_for_write_capacity() {
+  return wait_for_completions(window_.get_size() + kMaxStripeCellCount * kBlockSize);
+}
 
 Task<> StripeWriter::wait_for_completions(uint64_t max_pending_bytes) {
   while (attempt_->status &&
@@ -149,6 +184,7 @@ Task<> StripeWriter::wait_for_completions(uint64_t max_pending_bytes) {
 
 Task<Status> StripeWriter::flush() {
   while (!open_stripes_.empty()) finish_stripe(open_stripes_.begin()->first);
+  while (!open_groups_.empty()) finish_group(open_groups_.begin()->first);
   co_await wait_for_completions(0);
   for (const auto& [disk_index, failure_count] : attempt_->initial_failure_counts) {
     if (!attempt_->status) break;
@@ -162,7 +198,7 @@ Task<Status> StripeWriter::flush() {
   check_written_disks();
 
   const auto attempt = std::exchange(attempt_, std::make_shared<Attempt>());
-  finished_stripes_.clear();
+  finished_groups_.clear();
   next_column_ = 0;
   disks_of_failed_attempt_ = attempt->status ? DiskMask() : disks_.get_usable_disks();
   for (const auto& [segment_id, segment] : attempt->segments) {

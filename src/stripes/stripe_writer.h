@@ -2,6 +2,7 @@
 
 #include "io/condition.h"
 #include "stripes/stripe_buffer.h"
+#include "stripes/write_window.h"
 
 namespace pairstore::stripes {
 
@@ -14,6 +15,7 @@ class StripeWriter {
   StripeWriter(Clock& clock, const DiskTable& disks);
 
   Task<> begin_checkpoint();
+  void set_urgency(double urgency) { window_.set_urgency(urgency); }
   size_t append_blocks(const SegmentPointer& segment, std::span<const BlockAppend> blocks,
                        std::vector<BlockPointer>& pointers);
   void finish_stripe(SegmentId segment_id);
@@ -22,10 +24,14 @@ class StripeWriter {
   void handle_disk_change();
 
  private:
+  // Consecutive stripes of one segment. Each of its columns is one write.
+  using StripeGroup = std::vector<std::unique_ptr<StripeBuffer>>;
+
   struct Attempt {
     std::map<SegmentId, SegmentPointer> segments;
     std::map<size_t, uint64_t> initial_failure_counts;  // Of the disks written, by disk index.
-    uint64_t pending_bytes = 0;  // Of finished stripes, not yet acknowledged.
+    uint64_t pending_bytes = 0;                         // Of finished groups, not yet acknowledged.
+    uint64_t in_flight_bytes = 0;  // The part of pending_bytes that has been sent.
     size_t pending_sync_count = 0;
     Status status;
   };
@@ -33,9 +39,12 @@ class StripeWriter {
   // Returns null if the segment is full.
   StripeBuffer* get_open_stripe(const SegmentPointer& segment);
   void add_to_attempt(const SegmentPointer& segment);
-  void send_finished_stripes();
+  void finish_group(SegmentId segment_id);
+  [[nodiscard]] bool can_send() const;
+  void schedule_send();
+  void send_finished_groups();
   // Returns the bytes sent.
-  size_t send_column(const StripeBuffer& stripe, size_t column);
+  size_t send_column(const StripeGroup& group, size_t column);
   void record_result(Attempt& attempt, const Status& status);
   void check_written_disks();
   Task<> wait_for_completions(uint64_t max_pending_bytes);
@@ -43,13 +52,15 @@ class StripeWriter {
   Clock& clock_;
   const DiskTable& disks_;
   Condition progress_;
+  WriteWindow window_;
   // Callbacks keep a failed attempt alive.
   std::shared_ptr<Attempt> attempt_ = std::make_shared<Attempt>();
   // The disks that were usable when the previous attempt failed. Empty if it succeeded.
   DiskMask disks_of_failed_attempt_;
   std::map<SegmentId, std::unique_ptr<StripeBuffer>> open_stripes_;
-  std::deque<std::unique_ptr<StripeBuffer>> finished_stripes_;
-  size_t next_column_ = 0;  // Of the first finished stripe.
+  std::map<SegmentId, StripeGroup> open_groups_;
+  std::deque<StripeGroup> finished_groups_;
+  size_t next_column_ = 0;  // Of the first finished group.
   std::vector<std::unique_ptr<StripeBuffer>> free_buffers_;
   std::unique_ptr<Timer> send_timer_;
 };

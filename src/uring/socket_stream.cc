@@ -64,9 +64,7 @@ class SocketStream final : public Stream, private EventSource {
 
   void send(std::span<const ByteSpan> parts) override {
     if (state_ == State::kClosed) return;
-    size_t total_size = 0;
-    for (const ByteSpan part : parts) total_size += part.size();
-    const bool is_direct = total_size >= kDirectSendSize && is_writable();
+    const bool is_direct = get_total_size(parts) >= kDirectSendSize && is_writable();
     size_t sent_size = is_direct ? write_to_socket(parts) : 0;
     for (const ByteSpan part : parts) {
       const size_t skipped_size = std::min(sent_size, part.size());

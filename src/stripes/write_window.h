@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.h"
+namespace pairstore::stripes {
+
+// Limits the bytes of checkpoint writes in flight. Reads, disk log writes and the reservation of a
+// takeover queue behind them. So unless the checkpoint is urgent, the window grows only while that
+// adds little to the writes' latency, as on separate disks or a long network path.
+class WriteWindow {
+ public:
+  static constexpr uint64_t kMinSize = 128 * kKiB;
+  static constexpr uint64_t kMaxSize = 4 * kMiB;
+
+  // No write starts while this much is in flight.
+  [[nodiscard]] uint64_t get_size() const { return std::max(urgent_size_, unqueued_size_); }
+  // Large writes are more efficient, and small ones delay other I/O less.
+  [[nodiscard]] constexpr uint64_t get_max_write_size() const {
+    return urgent_size_ / kWritesPerWindow;
+  }
+
+  // See CheckpointBatch::urgency.
+  void set_urgency(double urgency) {
+    urgent_size_ =
+        kMinSize + static_cast<uint64_t>(urgency * urgency * urgency * (kMaxSize - kMinSize));
+  }
+
+  void record_write(uint64_t size, Duration latency) {
+    if (size < kMinSize) return;  // Its latency is not comparable.
+    // The minimum rises slowly, to follow a path that has become slower.
+    min_latency_ = std::min(min_latency_ + (min_latency_ / kMinLatencyGrowthDivisor), latency);
+    const bool has_queued = latency > min_latency_ + (min_latency_ / 4);
+    unqueued_size_ = std::clamp(
+        has_queued ? unqueued_size_ - kStepSize : unqueued_size_ + kStepSize, kMinSize, kMaxSize);
+  }
+
+ private:
+  static constexpr uint64_t kWritesPerWindow = 4;
+  static constexpr uint64_t kStepSize = 32 * kKiB;
+  static constexpr int kMinLatencyGrowthDivisor = 1024;
+
+  uint64_t urgent_size_ = kMaxSize;
+  uint64_t unqueued_size_ = kMinSize;
+  Duration min_latency_ = std::chrono::hours(1);
+};
+
+}  // namespace pairstore::stripes

@@ -1,0 +1,35 @@
+#include "pool/checkpoint_urgency.h"
+
+#include <gtest/gtest.h>
+
+namespace pairstore {
+namespace {
+
+TEST(CheckpointUrgencyTest, FollowsTheFillUnlessStreamsWouldDelaySmallReads) {
+  Bytes memory(16 * kBlockSize);
+  JournalRing ring(memory);
+  const auto fill_quarter = [&ring] {
+    const Bytes payload((ring.get_capacity() / 4) - sizeof(RecordHeader));
+    ring.append_record(
+        {.length = static_cast<uint32_t>(payload.size()), .type = RecordType::kWrite}, payload);
+  };
+  CheckpointUrgency urgency;
+  const auto record_requests = [&urgency](int count, HostOpcode opcode, uint32_t length) {
+    for (int index = 0; index < count; ++index)
+      urgency.record_request({.length = length, .opcode = opcode});
+  };
+
+  fill_quarter();
+  EXPECT_EQ(urgency.choose_urgency(ring), 0.5);
+  fill_quarter();
+  record_requests(100, HostOpcode::kWrite, kMaxTransferSize);
+  record_requests(1, HostOpcode::kRead, 8192);
+  EXPECT_EQ(urgency.choose_urgency(ring), 1);
+  record_requests(100, HostOpcode::kRead, 8192);
+  EXPECT_EQ(urgency.choose_urgency(ring), 0);
+  record_requests(2000, HostOpcode::kWrite, 8192);
+  EXPECT_EQ(urgency.choose_urgency(ring), 1);
+}
+
+}  // namespace
+}  // namespace pairstore
