@@ -1,5 +1,6 @@
 """Latency and throughput, each beside its reference where there is one."""
 
+import functools
 import json
 import statistics
 import subprocess
@@ -10,6 +11,7 @@ from typing import Sequence
 
 from harness.cluster import BUILD_DIRECTORY, CONTROLLERS, JsonObject
 from harness.waiting import wait_until
+from pause_scenarios import PAUSE_LOAD
 from testbed import Figures, Scenario, Testbed
 
 SATURATION_LOAD = {"hosts": 16, "queue_depth": 32}
@@ -80,15 +82,18 @@ def measure_depth_one(testbed: Testbed) -> Figures:
     }
 
 
-def measure_peak(testbed: Testbed) -> Figures:
-    report = testbed.measure_load(**PEAK_LOAD)
+def measure_peak(testbed: Testbed, **load_options: object) -> Figures:
+    report = testbed.measure_load(**{**PEAK_LOAD, **load_options})
     return {
-        "8 KiB writes/s": report["write"]["per_second"],
+        "writes/s": report["write"]["per_second"],
         "write p50 (us)": report["write"]["p50_us"],
         "write p99 (us)": report["write"]["p99_us"],
         "read p99 (us)": report["read"]["p99_us"],
         "server CPU (cores)": report["server_cores"],
     }
+
+
+measure_steady_peak = functools.partial(measure_peak, burst_factor=1)
 
 
 def make_survivor_scenario(scenario: Scenario) -> Scenario:
@@ -160,14 +165,18 @@ def measure_database_beside_imaging(testbed: Testbed) -> Figures:
     return figures
 
 
-def measure_sequential(testbed: Testbed) -> Figures:
+def measure_disk(testbed: Testbed) -> Figures:
     disk = run_fio_writes(
         testbed, "--name=disk", f"--directory={testbed.cluster.directory}", "--unlink=1",
         "--ioengine=io_uring", "--direct=1", "--rw=write", "--bs=1M", "--iodepth=32")
+    return {"disk without redundancy (MiB/s)": disk["bw_bytes"] / 2**20}
+
+
+def measure_sequential(testbed: Testbed) -> Figures:
+    figures = measure_disk(testbed)
     report = testbed.measure_load(**IMAGING_LOAD)
-    return {"writes (MiB/s)": report["write"]["mib_per_second"],
-            "disk without redundancy (MiB/s)": disk["bw_bytes"] / 2**20,
-            "server CPU (cores)": report["server_cores"]}
+    return figures | {"writes (MiB/s)": report["write"]["mib_per_second"],
+                      "server CPU (cores)": report["server_cores"]}
 
 
 SPEED_SCENARIOS: dict[str, Scenario] = {
@@ -179,8 +188,13 @@ SPEED_SCENARIOS: dict[str, Scenario] = {
     "nbd-one-volume": lambda testbed: measure_nbd(testbed, CONTROLLERS[:1]),
     "nbdcopy": measure_nbdcopy,
     "peak": measure_peak,
+    "steady-peak": measure_steady_peak,
     "survivor-peak": make_survivor_scenario(measure_peak),
+    "survivor-steady-peak": make_survivor_scenario(measure_steady_peak),
+    "survivor-4k": make_survivor_scenario(
+        functools.partial(measure_steady_peak, **PAUSE_LOAD, block_size="4K", volumes_per_pool=1)),
     "survivor-saturation": make_survivor_scenario(measure_saturation),
     "database-beside-imaging": measure_database_beside_imaging,
+    "disk": measure_disk,
     "sequential": measure_sequential,
 }
