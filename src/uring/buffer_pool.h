@@ -49,11 +49,6 @@ class ByteQueue {
   void commit_bytes(size_t length);
   void append_bytes(ByteSpan bytes);
   void consume_bytes(size_t length);
-  void swap(ByteQueue& other) noexcept {
-    std::swap(buffer_, other.buffer_);
-    std::swap(begin_, other.begin_);
-    std::swap(end_, other.end_);
-  }
 
  private:
   void release_if_empty();

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/error.h"
-#include "io/runtime.h"
 #include "uring/buffer_pool.h"
 #include "uring/callback_queue.h"
 #include "uring/poll_policy.h"
@@ -30,11 +29,6 @@ class EventLoop {
   [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
   [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
   void request_polling() { poll_policy_.record_request(wake_time_); }
-  void set_sender(WorkerLoop* sender) { sender_ = sender; }
-  // Returns the loop that should make this one's socket writes now, or null.
-  [[nodiscard]] WorkerLoop* find_sender() const {
-    return poll_policy_.is_congested(wake_time_) ? sender_ : nullptr;
-  }
   BufferPool& get_buffer_pool() { return buffer_pool_; }
   BufferPool& get_disk_buffer_pool();
 
@@ -55,7 +49,6 @@ class EventLoop {
   HugePageArena disk_buffer_arena_;
   BufferPool disk_buffer_pool_{&disk_buffer_arena_};
   TimerQueue timers_;
-  WorkerLoop* sender_ = nullptr;
   PollPolicy poll_policy_;
   TimePoint wake_time_;
   Duration busy_time_{};

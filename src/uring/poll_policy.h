@@ -24,13 +24,6 @@ class PollPolicy {
                : now;
   }
 
-  // True if hosts wait for the loop, and its iterations are long.
-  [[nodiscard]] bool is_congested(TimePoint now) const {
-    return now < request_end_time_ &&
-           mean_work_duration_ > std::chrono::microseconds(15) &&
-           now >= backoff_end_time_;
-  }
-
   // See Clock::request_polling().
   void record_request(TimePoint time) { request_end_time_ = time + kRequestDuration; }
 

@@ -17,15 +17,12 @@ class SocketStream final : public Stream, private EventSource {
  public:
   SocketStream(EventLoop& loop, Address server_address)
       : EventSource(loop),
-        event_loop_(loop),
         server_address_(std::move(server_address)),
         input_(std::make_shared<ByteQueue>(loop.get_buffer_pool())),
         output_(loop.get_buffer_pool()),
-        delegated_output_(loop.get_buffer_pool()),
         notification_timer_(loop.get_clock().create_timer([this] { notify_handler(); })) {}
 
   ~SocketStream() override {
-    wait_for_sender();
     if (state_ == State::kConnected && output_.get_size() > 0) write_to_socket({});
     stop_watching();
   }
@@ -40,14 +37,12 @@ class SocketStream final : public Stream, private EventSource {
   }
 
   Status adopt_socket(FileDescriptor socket) {
-    is_accepted_ = true;
     socket_ = std::move(socket);
     state_ = State::kConnected;
     return start_watching(socket_.get(), EPOLLIN);
   }
 
   DetachedStream detach_socket() {
-    wait_for_sender();
     PAIRSTORE_CHECK(std::exchange(state_, State::kClosed) == State::kConnected);
     stop_watching();
     return {.socket = std::move(socket_),
@@ -80,9 +75,7 @@ class SocketStream final : public Stream, private EventSource {
     schedule_flush();
   }
 
-  [[nodiscard]] size_t get_queued_bytes() const override {
-    return output_.get_size() + delegated_output_.get_size();
-  }
+  [[nodiscard]] size_t get_queued_bytes() const override { return output_.get_size(); }
 
   [[nodiscard]] std::string get_peer_host() const override {
     SocketAddress peer;
@@ -192,53 +185,14 @@ class SocketStream final : public Stream, private EventSource {
 
   void flush_output() override {
     if (state_ != State::kConnected) return;
-    if (is_writable() && output_.get_size() > 0 && !delegate_output()) write_to_socket({});
-    if (sender_ != nullptr) {
-      set_watched_events(is_paused_ ? 0U : EPOLLIN);
-      return;
-    }
+    if (is_writable() && output_.get_size() > 0) write_to_socket({});
     const bool is_drained = output_.get_size() == 0;
     set_watched_events((is_paused_ ? 0U : EPOLLIN) | (is_drained ? 0U : EPOLLOUT));
     if (is_drained && std::exchange(is_drain_expected_, false)) handler_->handle_drain();
   }
 
   [[nodiscard]] bool is_writable() const {
-    return state_ == State::kConnected && !is_send_blocked_ && sender_ == nullptr;
-  }
-
-  bool delegate_output() {
-    sender_ = is_accepted_ ? event_loop_.find_sender() : nullptr;
-    if (sender_ == nullptr) return false;
-    delegated_output_.swap(output_);
-    sender_->post_to_worker([this, sender = sender_, descriptor = socket_.get(),
-                             bytes = delegated_output_.get_bytes(),
-                             lifetime = std::weak_ptr(lifetime_)]() mutable {
-      sender->get_runtime().request_polling();
-      const ssize_t result = ::send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-      delegated_sent_size_ = std::max<ssize_t>(result, 0);
-      sender->post_to_parent([this, lifetime = std::move(lifetime)] {
-        if (!lifetime.expired() && sender_ != nullptr) finish_delegated_send();
-      });
-    });
-    return true;
-  }
-
-  void wait_for_sender() {
-    if (sender_ == nullptr) return;
-    sender_->run_on_worker([] {});
-    finish_delegated_send();
-  }
-
-  void finish_delegated_send() {
-    sender_ = nullptr;
-    delegated_output_.consume_bytes(delegated_sent_size_);
-    if (delegated_output_.get_size() > 0) {
-      delegated_output_.append_bytes(output_.get_bytes());
-      output_.consume_bytes(output_.get_size());
-      output_.swap(delegated_output_);
-      write_to_socket({});
-    }
-    schedule_flush();
+    return state_ == State::kConnected && !is_send_blocked_;
   }
 
   // Sends the output queue and then parts in one system call. Returns how much of parts it sent.
@@ -264,7 +218,6 @@ class SocketStream final : public Stream, private EventSource {
   }
 
   void close_socket() {
-    wait_for_sender();
     stop_watching();
     socket_ = {};
   }
@@ -280,7 +233,6 @@ class SocketStream final : public Stream, private EventSource {
     handler_->handle_close(error);
   }
 
-  EventLoop& event_loop_;
   Address server_address_;
   SocketAddresses untried_addresses_;
   std::string connect_failure_;
@@ -288,12 +240,8 @@ class SocketStream final : public Stream, private EventSource {
   StreamHandler* handler_ = nullptr;
   std::shared_ptr<ByteQueue> input_;  // Shared, because handle_data() may destroy this object.
   ByteQueue output_;
-  ByteQueue delegated_output_;    // Precedes output_.
-  WorkerLoop* sender_ = nullptr;  // That is writing delegated_output_.
-  size_t delegated_sent_size_ = 0;
   std::unique_ptr<Timer> notification_timer_;
   State state_ = State::kConnecting;
-  bool is_accepted_ = false;
   bool is_paused_ = false;
   bool is_send_blocked_ = false;
   bool is_drain_expected_ = false;

@@ -122,10 +122,6 @@ class LinuxRuntime final : public UringRuntime {
   Result<std::unique_ptr<WorkerLoop>> start_worker() override {
     auto worker = create();
     if (!worker) return forward_error(worker);
-    if (!sender_) {
-      sender_ = start_worker_thread(*this, std::move(*create()));
-      loop_.set_sender(sender_.get());
-    }
     (*worker)->set_progress_counter(&worker_progress_.emplace());
     return start_worker_thread(*this, std::move(*worker));
   }
@@ -166,7 +162,6 @@ class LinuxRuntime final : public UringRuntime {
   TimePoint next_progress_time_;
   uint64_t seen_worker_progress_ = 0;
   std::optional<std::atomic<uint64_t>> worker_progress_;
-  std::unique_ptr<WorkerLoop> sender_;
 };
 
 }  // namespace
