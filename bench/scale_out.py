@@ -92,7 +92,11 @@ def measure_network(cluster: Cluster, arguments: argparse.Namespace) -> None:
         output = subprocess.check_output(
             ["iperf3", "--client", plan["addresses"][receiver], f"--port={port}", "--json",
              "--congestion=reno", f"--time={arguments.seconds}"])
-        rate = json.loads(output)["end"]["sum_received"]["bits_per_second"] / 8e6
+        result = json.loads(output)
+        if "error" in result:
+            raise SystemExit(f"iperf3 to machine {receiver} failed: {result['error']}; run this "
+                             "step on every machine before --start-time")
+        rate = result["end"]["sum_received"]["bits_per_second"] / 8e6
         return json.dumps({"sender": role, "receiver": receiver, "megabytes_per_second": rate})
 
     for port, (_, _, receiver) in flows.items():

@@ -88,7 +88,7 @@ old gateways failed and a new gateway worked.
    write again.
 
 The 1.9 s request during the shelf freeze of run 3 was not explained. Another shelf had returned empty
-18 s earlier, so reads may have waited for its rebuild.
+18 s earlier, so reads may have waited for its rebuild. Entry 0210 reproduces this and the collapse.
 
 ## Not checked
 
