@@ -102,7 +102,7 @@ void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Er
 std::optional<std::string_view> Standby::find_partner_failure() const {
   if (const auto alert = node_.partner.get_alert()) return alert;
   if (node_.partner.find_standby_status(record_.epoch()) != nullptr)
-    return "it does not serve the pool";
+    return "it has released the pool";
   const auto& status = node_.partner.get_status();
   if (reader_.is_owner_silent() && (!status || status->role() != proto::PeerStatus::ROLE_SERVING)) {
     return "its heartbeats have stopped";

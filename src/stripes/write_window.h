@@ -6,15 +6,16 @@
 namespace pairstore::stripes {
 
 // Limits the bytes of checkpoint writes in flight. Reads, disk log writes and the reservation of a
-// takeover queue behind them. So unless the checkpoint is urgent, the window grows only while that
-// adds little to the writes' latency, as on separate disks or a long network path.
+// takeover queue behind them. So unless the checkpoint is urgent, the window is only as large as a
+// moderate rate needs at the latency of an idle disk.
 class WriteWindow {
  public:
   static constexpr uint64_t kMinSize = 128 * kKiB;
+  static constexpr uint64_t kMaxBackgroundSize = 2 * kMiB;
   static constexpr uint64_t kMaxSize = 4 * kMiB;
 
   // No write starts while this much is in flight.
-  [[nodiscard]] uint64_t get_size() const { return std::max(urgent_size_, unqueued_size_); }
+  [[nodiscard]] uint64_t get_size() const { return std::max(urgent_size_, background_size_); }
   // Large writes are more efficient, and small ones delay other I/O less.
   [[nodiscard]] constexpr uint64_t get_max_write_size() const {
     return urgent_size_ / kWritesPerWindow;
@@ -30,18 +31,18 @@ class WriteWindow {
     if (size < kMinSize) return;  // Its latency is not comparable.
     // The minimum rises slowly, to follow a path that has become slower.
     min_latency_ = std::min(min_latency_ + (min_latency_ / kMinLatencyGrowthDivisor), latency);
-    const bool has_queued = latency > min_latency_ + (min_latency_ / 4);
-    unqueued_size_ = std::clamp(
-        has_queued ? unqueued_size_ - kStepSize : unqueued_size_ + kStepSize, kMinSize, kMaxSize);
+    background_size_ =
+        std::min(static_cast<uint64_t>(to_seconds(min_latency_) * kBackgroundBytesPerSecond),
+                 kMaxBackgroundSize);
   }
 
  private:
   static constexpr uint64_t kWritesPerWindow = 4;
-  static constexpr uint64_t kStepSize = 32 * kKiB;
+  static constexpr uint64_t kBackgroundBytesPerSecond = 1000 * kMiB;
   static constexpr int kMinLatencyGrowthDivisor = 1024;
 
   uint64_t urgent_size_ = kMaxSize;
-  uint64_t unqueued_size_ = kMinSize;
+  uint64_t background_size_ = 0;
   Duration min_latency_ = std::chrono::hours(1);
 };
 

@@ -5,21 +5,19 @@
 namespace pairstore::stripes {
 namespace {
 
-// Returns the window that results on a path of 1 byte per nanosecond with the given round trip.
-uint64_t find_steady_window(Duration round_trip_time) {
+TEST(WriteWindowTest, FollowsTheLowestLatency) {
   WriteWindow window;
   window.set_urgency(0);
-  for (int count = 0; count < 200; ++count) {
-    window.record_write(200 * kKiB, std::max(round_trip_time, Duration(window.get_size())));
-  }
-  return window.get_size();
-}
+  window.record_write(200 * kKiB, std::chrono::milliseconds(30));
+  EXPECT_EQ(window.get_size(), WriteWindow::kMaxBackgroundSize);
+  window.record_write(200 * kKiB, std::chrono::microseconds(500));
+  window.record_write(kBlockSize, std::chrono::microseconds(10));
+  window.record_write(200 * kKiB, std::chrono::milliseconds(30));
+  EXPECT_NEAR(window.get_size(), 512 * kKiB, kKiB);
 
-TEST(WriteWindowTest, FollowsTheBandwidthDelayProduct) {
-  EXPECT_THAT(find_steady_window(std::chrono::microseconds(300)),
-              testing::AllOf(testing::Ge(300'000), testing::Le(600'000)));
-  EXPECT_THAT(find_steady_window(std::chrono::milliseconds(2)),
-              testing::AllOf(testing::Ge(2'000'000), testing::Le(4'000'000)));
+  for (int count = 0; count < 2000; ++count)
+    window.record_write(200 * kKiB, std::chrono::milliseconds(30));
+  EXPECT_EQ(window.get_size(), WriteWindow::kMaxBackgroundSize);
 }
 
 TEST(WriteWindowTest, UrgencyOverridesLatency) {
