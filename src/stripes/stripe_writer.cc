@@ -142,7 +142,7 @@ size_t StripeWriter::send_column(const StripeGroup& group, size_t column) {
   segment.disks[column]->queue.write(
       segment.get_disk_offset(column, group.front()->get_first_row()), parts, Durability::kVolatile,
       [this, attempt = attempt_, size, start_time = clock_.get_time()](const Status& status) {
-        if (status) window_.record_write(size, clock_.get_time() - start_time);
+        if (status) window_.record_write(clock_.get_time() - start_time);
         attempt->pending_bytes -= size;
         attempt->in_flight_bytes -= size;
         record_result(*attempt, status);

@@ -1,13 +1,15 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/types.h"
+
 namespace pairstore::stripes {
 
 // Limits the bytes of checkpoint writes in flight. Reads, disk log writes and the reservation of a
 // takeover queue behind them. So unless the checkpoint is urgent, the window is only as large as a
-// moderate rate needs at the latency of an idle disk.
+// moderate rate needs at the lowest latency of the previous checkpoint.
 class WriteWindow {
  public:
   static constexpr uint64_t kMinSize = 128 * kKiB;
@@ -22,28 +24,26 @@ class WriteWindow {
   }
 
   // See CheckpointBatch::urgency.
-  void set_urgency(double urgency) {
+  void start_checkpoint(double urgency) {
     urgent_size_ =
         kMinSize + static_cast<uint64_t>(urgency * urgency * urgency * (kMaxSize - kMinSize));
+    if (!min_latency_) return;
+    const auto size = static_cast<uint64_t>(to_seconds(*min_latency_) * kBackgroundBytesPerSecond);
+    background_size_ = std::min(size, kMaxBackgroundSize);
+    min_latency_.reset();
   }
 
-  void record_write(uint64_t size, Duration latency) {
-    if (size < kMinSize) return;  // Its latency is not comparable.
-    // The minimum rises slowly, to follow a path that has become slower.
-    min_latency_ = std::min(min_latency_ + (min_latency_ / kMinLatencyGrowthDivisor), latency);
-    background_size_ =
-        std::min(static_cast<uint64_t>(to_seconds(min_latency_) * kBackgroundBytesPerSecond),
-                 kMaxBackgroundSize);
+  void record_write(Duration latency) {
+    min_latency_ = std::min(min_latency_.value_or(latency), latency);
   }
 
  private:
   static constexpr uint64_t kWritesPerWindow = 4;
   static constexpr uint64_t kBackgroundBytesPerSecond = 1000 * kMiB;
-  static constexpr int kMinLatencyGrowthDivisor = 1024;
 
   uint64_t urgent_size_ = kMaxSize;
   uint64_t background_size_ = 0;
-  Duration min_latency_ = std::chrono::hours(1);
+  std::optional<Duration> min_latency_;
 };
 
 }  // namespace pairstore::stripes

@@ -5,28 +5,23 @@
 namespace pairstore::stripes {
 namespace {
 
-TEST(WriteWindowTest, FollowsTheLowestLatency) {
-  WriteWindow window;
-  window.set_urgency(0);
-  window.record_write(200 * kKiB, std::chrono::milliseconds(30));
-  EXPECT_EQ(window.get_size(), WriteWindow::kMaxBackgroundSize);
-  window.record_write(200 * kKiB, std::chrono::microseconds(500));
-  window.record_write(kBlockSize, std::chrono::microseconds(10));
-  window.record_write(200 * kKiB, std::chrono::milliseconds(30));
-  EXPECT_NEAR(window.get_size(), 512 * kKiB, kKiB);
+using namespace std::chrono_literals;
 
-  for (int count = 0; count < 2000; ++count)
-    window.record_write(200 * kKiB, std::chrono::milliseconds(30));
-  EXPECT_EQ(window.get_size(), WriteWindow::kMaxBackgroundSize);
-}
-
-TEST(WriteWindowTest, UrgencyOverridesLatency) {
+TEST(WriteWindowTest, FollowsTheLowestLatencyOfThePreviousCheckpointUnlessUrgent) {
   WriteWindow window;
-  window.record_write(kMiB, std::chrono::microseconds(100));
-  window.record_write(kMiB, std::chrono::seconds(1));
-  window.set_urgency(0);
+  window.start_checkpoint(0);
   EXPECT_EQ(window.get_size(), WriteWindow::kMinSize);
-  window.set_urgency(1);
+
+  window.record_write(500us);
+  window.record_write(30ms);
+  window.start_checkpoint(0);
+  EXPECT_EQ(window.get_size(), 512 * kKiB);
+
+  window.record_write(30ms);
+  window.start_checkpoint(0);
+  EXPECT_EQ(window.get_size(), WriteWindow::kMaxBackgroundSize);
+
+  window.start_checkpoint(1);
   EXPECT_EQ(window.get_size(), WriteWindow::kMaxSize);
 }
 
