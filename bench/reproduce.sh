@@ -4,10 +4,12 @@
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/../scripts/common.sh"
 
-ALL_STEPS=(pauses large_map timeline speeds four_pools unencrypted sustained ceph baseline)
+ALL_STEPS=(pauses large_map timeline speeds imaging four_pools unencrypted sustained ceph baseline)
 RESULT_DIRECTORY=build/results
 PAUSE_OPTIONS=(--trials "${PAUSE_TRIALS:-20}" --duration 1)
-SPEED_OPTIONS=(--trials 3 --duration "${SPEED_SECONDS:-3}")
+SPEED_TRIALS=${SPEED_TRIALS:-3}
+SPEED_SECONDS=${SPEED_SECONDS:-6}
+SPEED_OPTIONS=(--trials "$SPEED_TRIALS" --duration "$SPEED_SECONDS")
 
 measure_pauses() {
   bench/run.py pauses "${PAUSE_OPTIONS[@]}"
@@ -24,13 +26,17 @@ measure_timeline() {
 }
 
 measure_speeds() {
-  bench/run.py idle saturation depth-1 nbd sequential peak database-beside-imaging \
-    survivor-saturation survivor-peak "${SPEED_OPTIONS[@]}"
+  bench/run.py idle saturation depth-1 nbd nbd-one-volume sequential steady-peak peak \
+    survivor-saturation survivor-4k survivor-steady-peak survivor-peak "${SPEED_OPTIONS[@]}"
+}
+
+measure_imaging() {
+  bench/run.py database-beside-imaging --trials "$SPEED_TRIALS" --duration $((4 * SPEED_SECONDS))
 }
 
 # Each pool gets the default pool's journal size, and the total size of the volumes is unchanged.
 measure_four_pools() {
-  bench/run.py saturation peak "${SPEED_OPTIONS[@]}" --volume-size 64M \
+  bench/run.py saturation steady-peak peak "${SPEED_OPTIONS[@]}" --volume-size 64M \
     --up-options='--pools-per-controller 4 --journal-size 2G'
 }
 
@@ -39,8 +45,10 @@ measure_unencrypted() {
     --up-options='--set encryption.enabled=false'
 }
 
+# A virtual disk can slow down as more of it is used, so fio writes as large a range as the pools.
 measure_sustained() {
-  bench/run.py sustained --trials 1 --duration 120 --volume-size 2G
+  bench/run.py sustained --trials "$SPEED_TRIALS" --duration $((20 * SPEED_SECONDS)) --volume-size 2G
+  bench/run.py disk --trials "$SPEED_TRIALS" --duration $((5 * SPEED_SECONDS)) --volume-size 16G
 }
 
 measure_ceph() {
