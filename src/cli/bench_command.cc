@@ -103,7 +103,7 @@ void add_traffic_options(Command& command, Workload& workload) {
       .set_range(0, 100'000);
   command
       .add_option("--threads", workload.thread_count,
-                  "Threads (0: a quarter of the cores, up to 4)")
+                  "Threads (0: a quarter of the cores, up to 8)")
       .set_range(0, 256);
   command.add_repeated_option("--block-size", "SIZE=4K",
                               make_parser(workload, &Workload::block_size, parse_size),

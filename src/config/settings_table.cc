@@ -88,7 +88,7 @@ std::vector<Setting> bind_settings(Settings& settings) {
       bind_duration("detection.peer_timeout", settings.detection.peer_timeout),
       bind_duration("detection.shelf_timeout", settings.detection.shelf_timeout),
       bind_duration("detection.host_timeout", settings.detection.host_timeout),
-      // An idle event loop publishes its progress only every 25 ms.
+      // An idle event loop can take 50 ms to publish its progress.
       bind_duration("watchdog.hang_timeout", settings.watchdog.hang_timeout, milliseconds(100)),
       bind_duration("watchdog.reset_timeout", settings.watchdog.reset_timeout),
       bind_duration("watchdog.keepalive_interval", settings.watchdog.keepalive_interval),

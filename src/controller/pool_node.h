@@ -8,7 +8,8 @@
 
 namespace pairstore {
 
-// All that one controller does for one pool, as its owner or as the partner, on one event loop.
+// All that one controller does for one pool, as its owner or as the partner. It runs on one event
+// loop, and the pool's store on that loop's worker.
 // Destroying it without shut_down() writes nothing, and so is equivalent to a crash.
 class PoolNode {
  public:

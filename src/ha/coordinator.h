@@ -77,7 +77,6 @@ class Coordinator {
   // The last epoch that an operator has ended on the home owner.
   std::optional<Epoch> planned_takeover_epoch_;
   std::unique_ptr<Ownership> ownership_;
-
   Task<> task_;
 };
 

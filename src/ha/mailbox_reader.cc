@@ -63,12 +63,12 @@ bool MailboxReader::is_owner_silent() const {
 }
 
 bool MailboxReader::has_seen_heartbeat(const proto::MailboxRecord& record) const {
-  const auto is_witness = [&record](const ShelfView& view) {
+  const auto has_owner_heartbeat = [&record](const ShelfView& view) {
     return view.state && view.has_seen_heartbeat &&
            view.state->reservation().epoch() == record.epoch() &&
            view.state->reservation().holder() == record.current_owner();
   };
-  return std::cmp_greater_equal(std::ranges::count_if(views_, is_witness), kShelfMajority);
+  return std::cmp_greater_equal(std::ranges::count_if(views_, has_owner_heartbeat), kShelfMajority);
 }
 
 // Includes the slowest shelf's reply to an earlier read. Otherwise two controllers whose fastest
@@ -96,13 +96,6 @@ void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfS
     update_known_versions(known_versions_, shelf_index, view.record);
   }
   view.state = std::move(state);
-}
-
-Task<Result<proto::MailboxRecord>> read_mailbox_record(Runtime& runtime, PoolLocator pool) {
-  ShelfClients shelves = connect_to_shelves(runtime, pool, std::nullopt);
-  ShelfVersions known_versions;
-  MailboxReader reader(runtime, pool, shelves, known_versions);
-  co_return co_await reader.read_record();
 }
 
 }  // namespace pairstore

@@ -48,7 +48,4 @@ class MailboxReader {
   PeriodicTimer tick_timer_;
 };
 
-// Connects to the pool's shelves and reads the record once.
-Task<Result<proto::MailboxRecord>> read_mailbox_record(Runtime& runtime, PoolLocator pool);
-
 }  // namespace pairstore

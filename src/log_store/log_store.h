@@ -28,11 +28,10 @@ class LogStore final : public Store {
   Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
   void confirm_checkpoint() override;
-
   void handle_disk_state_change() override;
+
   // Empties the caches. The task frees their memory in slices, and may outlive the store.
-  // Destroying
-  // a store with full caches would block the event loop for up to 0.6 s per GiB.
+  // Destroying a store with full caches would block the event loop for up to 0.6 s per GiB.
   Task<> release_caches();
   // Of the last checkpoint that was opened or written, whether it is confirmed or not.
   [[nodiscard]] const BlockMapState& get_latest_map() const {

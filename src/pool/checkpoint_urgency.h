@@ -4,6 +4,7 @@
 
 #include "journal/journal_ring.h"
 #include "protocol/host_protocol.h"
+
 namespace pairstore {
 
 // Chooses CheckpointBatch::urgency from the journal's fill and the hosts' recent requests.

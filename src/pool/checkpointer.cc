@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "pool/sector_reader.h"
+
 namespace pairstore {
 namespace {
 

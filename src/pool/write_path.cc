@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "pool/access_changes.h"
 #include "protocol/frame.h"
+
 namespace pairstore {
 namespace {
 

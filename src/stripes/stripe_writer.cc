@@ -19,7 +19,6 @@ StripeWriter::StripeWriter(Clock& clock, const DiskTable& disks)
     : clock_(clock),
       disks_(disks),
       progress_(clock),
-
       send_timer_(clock.create_timer([this] { send_finished_groups(); })) {}
 
 Task<> StripeWriter::begin_checkpoint() {

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/types.h"
+
 namespace pairstore {
 
 void HugePageArena::reserve_bytes(size_t size) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/types.h"
+
 namespace pairstore {
 
 // Decides whether an idle event loop polls or blocks. Polling saves the wake-up of a halted core,
