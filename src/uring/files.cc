@@ -123,6 +123,7 @@ void fill_holes(const LockedFile& file) {
   const auto file_size = static_cast<off_t>(file.size_bytes);
   for (off_t hole = lseek(descriptor, 0, SEEK_HOLE); hole >= 0 && hole < file_size;) {
     const off_t next_data = lseek(descriptor, hole, SEEK_DATA);
+    if (next_data < 0 && errno != ENXIO) return;  // ENXIO: the hole extends to the end of the file.
     const size_t length =
         std::min<size_t>((next_data < 0 ? file_size : next_data) - hole, sizeof(Zeros));
     const ssize_t written_size = pwrite(descriptor, zeros.get(), length, hole);
