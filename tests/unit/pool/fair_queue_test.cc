@@ -24,6 +24,23 @@ TEST(FairQueueTest, SmallWritesOvertakeABacklogAndEachVolumeKeepsItsOrder) {
   EXPECT_THAT(order, testing::ElementsAre(4, 5, 2, 3));
 }
 
+TEST(FairQueueTest, OvertakingWritesDoNotStarveALargeWrite) {
+  constexpr size_t kLargeSize = 256 * kKiB;
+  FairQueue queue;
+  queue.push_request({.request = {.volume_id = 1}}, Bytes(kLargeSize), kDefaultVolumeWeight);
+  const auto push_small_write = [&] {
+    return queue.push_request({.request = {.volume_id = 2}}, Bytes(kBlockSize),
+                              kDefaultVolumeWeight);
+  };
+  const uint64_t overtaking_count = (get_record_size(kLargeSize) - 1) / get_record_size(kBlockSize);
+  for (uint64_t index = 0; index < overtaking_count; ++index) {
+    ASSERT_TRUE(push_small_write());
+    queue.pop_front();
+  }
+  EXPECT_FALSE(push_small_write());
+  EXPECT_EQ(queue.get_front().payload.size(), kLargeSize);
+}
+
 TEST(FairQueueTest, BackloggedVolumesShareBytesByWeight) {
   FairQueue queue;
   for (int count = 0; count < 400; ++count) {

@@ -39,7 +39,7 @@ TEST_F(DelegatedSessionsTest, FailedSessionIsReportedAndNeverUsedAgain) {
 
   shelves_[0]->disconnect({.code = ErrorCode::kTimeout});
   EXPECT_THAT(failed_tokens_, testing::ElementsAre(session.get_token()));
-  session.is_voting = true;  // A change that was on its way during the failure.
+  session.is_voting = true;  // A change that was in flight during the failure.
   sessions_.set_session(0, session);
   EXPECT_FALSE(sessions_.get_disk_state({}).is_available);
   EXPECT_EQ(write_block(), ErrorCode::kUnavailable);

@@ -18,6 +18,25 @@ TEST(BufferPoolTest, ReusesAlignedBuffers) {
   EXPECT_EQ(reinterpret_cast<uintptr_t>(pool.acquire_buffer(8192).get()), address);
 }
 
+TEST(BufferPoolTest, ArenaBuffersAreAlignedAndDisjoint) {
+  HugePageArena arena;
+  arena.reserve_bytes(kMiB);
+  BufferPool pool(&arena);
+  std::map<uintptr_t, BufferPool::Buffer> buffers_by_address;
+  for (const size_t size : {kBlockSize, kMiB, kMiB, 4 * kMiB, 3 * kBlockSize, kBlockSize}) {
+    BufferPool::Buffer buffer = pool.acquire_buffer(size);
+    std::fill_n(buffer.get(), size, std::byte{1});
+    const auto address = reinterpret_cast<uintptr_t>(buffer.get());
+    ASSERT_TRUE(buffers_by_address.emplace(address, std::move(buffer)).second);
+  }
+  uintptr_t previous_end = 0;
+  for (const auto& [address, buffer] : buffers_by_address) {
+    EXPECT_EQ(address % kBlockSize, 0);
+    EXPECT_GE(address, previous_end);
+    previous_end = address + buffer.get_deleter().capacity;
+  }
+}
+
 TEST(ByteQueueTest, MatchesAStringUnderRandomOperations) {
   BufferPool pool;
   ByteQueue queue(pool);
