@@ -151,7 +151,10 @@ def test_failed_sync_loses_no_data(
     pending_trigger = failing_disks.trigger_file.with_suffix(".pending")
     pending_trigger.write_text(f"-{disk_role}")
     pending_trigger.rename(failing_disks.trigger_file)
+    if disk_role == "log":  # The log disk of the slowest shelf is unused while two others answer.
+        pair.cluster.run_dev("pause", LAST_SHELF)
     wait_until(lambda: not failing_disks.trigger_file.exists(), "a sync fails")
+    pair.cluster.run_dev("resume", LAST_SHELF)
     load.wait_for_writes(count=1500)
     verify_without_other_shelf(pair, load)
     assert any("Input/output error" in log for log in pair.cluster.read_logs().values())
