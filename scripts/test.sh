@@ -45,8 +45,9 @@ run_stage() {
     threads)
       configure_unity_tree build/tsan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_SANITIZERS=thread
       build_tree build/tsan pairstore append_records check_history library_test
+      local selection='test_crash_takeover or test_watchdog_restarts or test_link_failure'
       PAIRSTORE_BUILD_DIR=build/tsan TSAN_OPTIONS="suppressions='$PWD/tests/tsan.supp'" run_pytest \
-        -k 'test_crash_takeover or test_watchdog_restarts or test_link_failure or test_library'
+        -k "$selection or test_two_failed_disks or test_library"
       ;;
     model) spec/check.sh ;;
     lint) scripts/lint.sh ;;
