@@ -51,8 +51,15 @@ class PoolChecker final : private DiskArray {
 
   // Returns the store's root.
   Task<Result<std::string>> reserve_disks() {
-    const auto record = co_await mailbox_reader_.read_record();  // Also learns the reserved epochs.
+    const auto record = co_await mailbox_reader_.read_record();
     if (!record) co_return forward_error(record);
+    // get_next_epoch() needs every shelf's reply: an interrupted takeover may have reserved only
+    // one.
+    for (const auto& shelf : shelves_) {
+      Completion<Result<ByteSpan>> completion;
+      shelf->send_request({.opcode = ShelfOpcode::kInspect}, {}, completion.make_callback());
+      std::ignore = co_await completion;
+    }
     proto::Reservation request;
     request.set_holder("pairstore check");
     request.set_holder_incarnation(runtime_.generate_random());
