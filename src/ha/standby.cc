@@ -121,8 +121,10 @@ void Standby::accept_mirror(std::unique_ptr<MirrorReceiver> receiver,
   }
   if (status) {
     receiver_ = std::move(receiver);
-    backoff_factor_ = 1;
     takeover_error_.reset();
+    // During a false alert the next takeover would start at once, and be preempted again.
+    if (node_.partner.get_alert()) return;
+    backoff_factor_ = 1;
     next_attempt_time_ = node_.runtime.get_time();
   } else {
     receiver->refuse(status.error());
