@@ -108,7 +108,7 @@ inline recover_journal() {
   :: else ->
      self.role = READING_LOG;
      self.newest_chain = self.head;
-     self.read_records = self.head;
+     self.read_records = (self.record.fallback_journal_id == ANY_JOURNAL -> 0 : self.head);
 #ifdef SKIP_MAILBOX_WRITE_BACK
      self.is_record_durable = true
 #else
@@ -148,7 +148,7 @@ inline merge_disk_log() {
   self.head = self.newest_chain;
   self.newest_chain = 0;
   if
-  :: self.head == self.read_records && can_use_fallback &&
+  :: (self.head | self.read_records) == self.head && can_use_fallback &&
      !journal_contains(self.record.committed) ->
      self.record.committed = self.record.fallback_committed
   :: else

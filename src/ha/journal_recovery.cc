@@ -147,7 +147,9 @@ Task<Result<bool>> merge_disk_log(Clock& clock, const Settings& settings, Journa
     co_return forward_error(status);
   const auto is_included = [&](const LogCopy& copy) { return ring.contains(copy.ring.get_head()); };
   const bool includes_log = std::ranges::all_of(copies, is_included);
-  co_return (includes_log && ring.contains(scanned_head));
+  // A former owner's chain can end in abandoned records, so it counts only if the fallback needs
+  // it.
+  co_return (includes_log && (!record.fallback().has_journal_id() || ring.contains(scanned_head)));
 }
 
 }  // namespace pairstore

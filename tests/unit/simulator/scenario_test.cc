@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/disk_operations.h"
+#include "admin/pool_check.h"
 #include "simulation/simulator/simulation.h"
 #include "simulation/simulator/stored_records.h"
 
@@ -318,6 +319,46 @@ TEST(ScenarioTest, ASessionExpiresBeforeTheReplyToAVolumeCreationArrives) {
   EXPECT_EQ(result.probe_counts["simulator.creation_of_unknown_outcome_succeeded"], 1);
 }
 
+// The partner reads the disk log so slowly that the owner preempts each of its takeovers.
+TEST(ScenarioTest, PartnerBacksOffDuringALastingFalseAlert) {
+  Profile profile = make_profile(0);
+  profile.cluster.config.settings.takeover.on_stale_mirror = StaleMirrorPolicy::kRecover;
+  Simulation simulation(std::move(profile));
+  SimulatedCluster& cluster = simulation.get_context().cluster;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    LinkConditions& conditions = cluster.get_world().get_network().get_conditions(
+        cluster.get_shelf(index).get_machine(), cluster.get_controller(1).get_machine());
+    conditions.delay = {20ms, 20ms};
+  }
+  cluster.set_pair_link_cut(true);
+  cluster.get_world().run_for(2s);
+  cluster.set_pair_link_cut(false);
+  cluster.get_controller(0).set_false_observation(FalseObservation::kExited);
+  cluster.get_world().run_for(19s);
+  cluster.get_controller(0).set_false_observation(FalseObservation::kNone);
+  RunResult result = simulation.finish_run();
+  EXPECT_EQ(result.violation, std::nullopt);
+  EXPECT_THAT(result.probe_counts["takeover.started"],
+              testing::AllOf(testing::Gt(2), testing::Lt(50)));
+}
+
+TEST(ScenarioTest, PoolCheckSucceedsAfterATakeoverThatReservedOnlyTheSlowestShelf) {
+  Scenario scenario(0, Mutation::kNone);
+  scenario.owner.kill();
+  scenario.run_until_probe("takeover.started");
+  scenario.cut_path_to_shelf(scenario.partner, 0);
+  scenario.cut_path_to_shelf(scenario.partner, 1);
+  scenario.world.run_for(100ms);
+  scenario.partner.kill();
+  Process& process = scenario.cluster.get_operator_process();
+  const Machine& shelf_machine = scenario.cluster.get_shelf(2).get_machine();
+  scenario.network.get_conditions(shelf_machine, process.get_machine()).delay = {1ms, 1ms};
+  const auto defects = scenario.world.run_task(
+      check_pool(process, scenario.cluster.get_pool(), [](uint64_t /*read_bytes*/) {}));
+  ASSERT_TRUE(defects) << defects.error().message;
+  EXPECT_THAT(*defects, testing::IsEmpty());
+}
+
 // The owner restarts with unacknowledged records that the partner lacks, and loses its journal
 // before they reach the disk log.
 void lose_journal_after_restarts(Scenario& scenario, Duration link_outage, int restart_count = 1) {
@@ -350,6 +391,19 @@ TEST(ScenarioTest, UnacknowledgedRecordsOfARestartedOwnerAreNoGap) {
 TEST(ScenarioTest, UnacknowledgedRecordsOfARestartedOwnerAreNoGapWithAStaleMirror) {
   expect_pass_with_probe("takeover.uses_fallback", [](Scenario& scenario) {
     lose_journal_after_restarts(scenario, /*link_outage=*/3s);
+  });
+}
+
+TEST(ScenarioTest, AbandonedRecordsOfTheFormerOwnerAreNoGap) {
+  expect_pass_with_probe("takeover.uses_fallback", [](Scenario& scenario) {
+    ASSERT_TRUE(scenario.world.run_task(scenario.cluster.hand_over(0)));
+    scenario.set_checkpoints_blocked(true);
+    scenario.world.run_for(3s);
+    scenario.cluster.set_pair_link_cut(true);
+    scenario.run_burst(500ms);
+    scenario.partner.kill();
+    lose_journal_after_restarts(scenario, /*link_outage=*/1s);
+    scenario.set_checkpoints_blocked(false);
   });
 }
 
