@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "journal/journal_ring.h"
 #include "protocol/host_protocol.h"
@@ -26,6 +27,9 @@ class CheckpointUrgency {
     }
   }
 
+  // A write waits for a checkpoint although the journal has space.
+  void record_blocked_write() { has_blocked_write_ = true; }
+
   // Call once per checkpoint. If streams fill the journal, the fair queue delays only them, and
   // their speed is worth less than the latency of the databases' reads.
   double choose_urgency(const JournalRing& ring) {
@@ -33,6 +37,7 @@ class CheckpointUrgency {
                               small_read_bytes_ > large_write_bytes_ / kStreamBytesPerReadByte;
     for (uint64_t* bytes : {&small_read_bytes_, &small_write_bytes_, &large_write_bytes_})
       *bytes /= 2;
+    if (std::exchange(has_blocked_write_, false)) return 1;
     return favors_reads ? 0 : get_fill_urgency(ring);
   }
 
@@ -40,6 +45,7 @@ class CheckpointUrgency {
   // Fewer reads, such as those of a file system's metadata, do not slow the streams.
   static constexpr uint64_t kStreamBytesPerReadByte = 512;
 
+  bool has_blocked_write_ = false;
   // Moving sums, which halve at each checkpoint.
   uint64_t small_read_bytes_ = 0;
   uint64_t small_write_bytes_ = 0;

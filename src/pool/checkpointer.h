@@ -26,7 +26,7 @@ class Checkpointer {
   void request_checkpoint();
   void handle_seal();
   void handle_commit();
-  void record_request(const HostRequest& request) { urgency_.record_request(request); }
+  [[nodiscard]] CheckpointUrgency& get_urgency() { return urgency_; }
 
   // The duration of the last checkpoint, or of the running one if that is longer.
   [[nodiscard]] Duration get_checkpoint_duration() const;

@@ -155,6 +155,7 @@ bool WritePath::try_execute_block_request(const RequestContext& context, ByteSpa
   const std::optional<uint64_t> allocation_bytes = *space;
   if (!allocation_bytes) {
     record_probe("write.waits_for_pool_space");
+    checkpointer_.get_urgency().record_blocked_write();
     checkpointer_.request_checkpoint();
     return false;
   }

@@ -20,6 +20,8 @@ TEST(CheckpointUrgencyTest, FollowsTheFillUnlessStreamsWouldDelaySmallReads) {
   };
 
   fill_quarter();
+  urgency.record_blocked_write();
+  EXPECT_EQ(urgency.choose_urgency(ring), 1);
   EXPECT_EQ(urgency.choose_urgency(ring), 0.5);
   fill_quarter();
   record_requests(100, HostOpcode::kWrite, kMaxTransferSize);
