@@ -103,7 +103,7 @@ typedef Controller {
   byte adopted_order;     // 0 once a record of this epoch has a majority.
   Position partner_head;  // From the heartbeat of a partner that can remain the mirror, or 0.
   Position newest_chain;  // Among the journal and the log disks read so far.
-  Position read_records   // The union of the chains that a fallback requires.
+  Position read_records   // The union of those log disks' chains.
 }
 
 Shelf shelves[3];

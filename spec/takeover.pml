@@ -108,7 +108,6 @@ inline recover_journal() {
   :: else ->
      self.role = READING_LOG;
      self.newest_chain = self.head;
-     self.read_records = (self.record.fallback_journal_id == ANY_JOURNAL -> 0 : self.head);
 #ifdef SKIP_MAILBOX_WRITE_BACK
      self.is_record_durable = true
 #else

@@ -138,7 +138,6 @@ Task<Result<bool>> merge_disk_log(Clock& clock, const Settings& settings, Journa
   const JournalRing& newest = std::ranges::max_element(copies, {}, [&](const LogCopy& copy) {
                                 return get_rank(copy.ring);
                               })->ring;
-  const JournalPosition scanned_head = ring.get_head();
   if (get_rank(newest) > get_rank(ring)) {
     record_probe("recovery.adopted_disk_log");
     co_await copy_chain(clock, newest, ring);
@@ -146,10 +145,8 @@ Task<Result<bool>> merge_disk_log(Clock& clock, const Settings& settings, Journa
   if (const Status status = check_log_majority(record, copies); !status)
     co_return forward_error(status);
   const auto is_included = [&](const LogCopy& copy) { return ring.contains(copy.ring.get_head()); };
-  const bool includes_log = std::ranges::all_of(copies, is_included);
-  // A former owner's chain can end in abandoned records, so it counts only if the fallback needs
-  // it.
-  co_return (includes_log && (!record.fallback().has_journal_id() || ring.contains(scanned_head)));
+  // The scanned chain needs no such check. If it was replaced, a later epoch has abandoned its end.
+  co_return std::ranges::all_of(copies, is_included);
 }
 
 }  // namespace pairstore

@@ -14,8 +14,7 @@ Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint)
 // Completes a scanned ring from the disk log of a record that is not in_sync. On success, the ring
 // has every committed record if it contains record.committed(). Fails if fewer than two valid log
 // disks could be read, after merging those that could: with kDataLoss if one has been replaced.
-// Returns true if the ring now includes every chain that was read, and also its own earlier one if
-// record.fallback() names a journal.
+// Returns true if the ring now includes the chain of every log disk that was read.
 Task<Result<bool>> merge_disk_log(Clock& clock, const Settings& settings, JournalRing& ring,
                                   ShelfReservation& reservation,
                                   const proto::MailboxRecord& record);

@@ -394,17 +394,29 @@ TEST(ScenarioTest, UnacknowledgedRecordsOfARestartedOwnerAreNoGapWithAStaleMirro
   });
 }
 
+// As above, soon after a takeover that left unacknowledged records in the partner's journal. The
+// fallback names that journal, because the link is cut before a mirrored record is committed.
 TEST(ScenarioTest, AbandonedRecordsOfTheFormerOwnerAreNoGap) {
-  expect_pass_with_probe("takeover.uses_fallback", [](Scenario& scenario) {
+  const auto inject_faults = [](Scenario& scenario) {
     ASSERT_TRUE(scenario.world.run_task(scenario.cluster.hand_over(0)));
     scenario.set_checkpoints_blocked(true);
     scenario.world.run_for(3s);
+    const uint64_t used_bytes = scenario.owner.get_status().journal_used_bytes();
+    ASSERT_TRUE(scenario.world.run_until(
+        [&] { return scenario.owner.get_status().journal_used_bytes() > used_bytes; }));
     scenario.cluster.set_pair_link_cut(true);
     scenario.run_burst(500ms);
     scenario.partner.kill();
-    lose_journal_after_restarts(scenario, /*link_outage=*/1s);
+    lose_journal_after_restarts(scenario, /*link_outage=*/20ms);
     scenario.set_checkpoints_blocked(false);
-  });
+  };
+  uint64_t fallback_count = 0;
+  for (uint64_t seed = 0; seed < kVariantCount; ++seed) {
+    RunResult result = run_scenario(inject_faults, seed);
+    EXPECT_EQ(result.violation, std::nullopt) << "seed " << seed;
+    fallback_count += result.probe_counts["takeover.uses_fallback"];
+  }
+  EXPECT_GT(fallback_count, 0);
 }
 
 TEST(ScenarioTest, AGapOverUnacknowledgedRecordsLosesNoAcknowledgedWrite) {
