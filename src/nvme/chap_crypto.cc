@@ -54,8 +54,7 @@ Digest compute_sha256(ByteSpan data) {
 }
 
 Digest compute_hmac(ByteSpan key, std::initializer_list<ByteSpan> parts) {
-  Bytes message;
-  for (const ByteSpan part : parts) append_bytes(message, part);
+  const Bytes message = concatenate_bytes(parts);
   Digest digest{};
   copy_into(digest, compute_hmac_sha256(view_as_text(key), message));
   return digest;
