@@ -1,6 +1,6 @@
-# Adds every child of parent_directory that has a CMakeLists.txt.
+# Adds every directory below parent_directory that has a CMakeLists.txt.
 function(pairstore_add_subdirectories parent_directory)
-  file(GLOB list_files CONFIGURE_DEPENDS ${parent_directory}/*/CMakeLists.txt)
+  file(GLOB_RECURSE list_files CONFIGURE_DEPENDS ${parent_directory}/CMakeLists.txt)
   foreach(list_file IN LISTS list_files)
     cmake_path(GET list_file PARENT_PATH directory)
     add_subdirectory(${directory})
@@ -15,6 +15,14 @@ function(pairstore_add_library name)
   target_include_directories(pairstore_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
                                                       ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(pairstore_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Adds the subdirectories that follow name to the library pairstore_<name>.
+function(pairstore_add_source_directories name)
+  foreach(directory IN LISTS ARGN)
+    file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc ${directory}/*.h)
+    target_sources(pairstore_${name} PRIVATE ${sources})
+  endforeach()
 endfunction()
 
 # Builds the current directory as the GoogleTest program <name>_test.

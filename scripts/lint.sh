@@ -15,8 +15,8 @@ list_files '.*\.(cc|h)' | xargs clang-format-19 --dry-run --Werror || exit_statu
 list_files '(.*\.sh|run|postinst|prerm)' | xargs shellcheck || exit_status=1
 /usr/bin/python3 -m flake8 bench tests || exit_status=1
 /usr/bin/python3 -m mypy bench tests/harness || exit_status=1
-NODE_PATH=/usr/share/nodejs /usr/bin/eslint --format unix src/console/assets || exit_status=1
-/usr/bin/tsc --project src/console || exit_status=1
+NODE_PATH=/usr/share/nodejs /usr/bin/eslint --format unix src/manager/console/assets || exit_status=1
+/usr/bin/tsc --project src/manager/console || exit_status=1
 
 directories=()
 for path in "$@"; do

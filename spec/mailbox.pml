@@ -1,4 +1,4 @@
-// Reservations and the mailbox: src/shelf, src/ha/mailbox.cc and src/ha/mailbox_quorum.cc.
+// Reservations and the mailbox: src/shelf/server, src/ha/mailbox/mailbox.cc and src/ha/mailbox/mailbox_quorum.cc.
 
 #define holds_reservation (shelf.epoch == self.epoch && shelf.holder == c)
 #ifdef SKIP_SHELF_EPOCH_CHECK

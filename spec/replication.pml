@@ -1,5 +1,5 @@
-// Commits, checkpoints and mirror states: src/ha/replicator.cc, src/ha/mirror_receiver.cc and
-// src/ha/disk_log_writer.cc.
+// Commits, checkpoints and mirror states: src/ha/mirror/replicator.cc, src/ha/mirror/mirror_receiver.cc and
+// src/ha/mirror/disk_log_writer.cc.
 
 #define get_log_start(record) get_max(record.disk_log_start, record.checkpoint)
 #define next_log_slot \

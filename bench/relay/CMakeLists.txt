@@ -1,2 +1,2 @@
 add_executable(relay_benchmark relay_benchmark.cc)
-target_link_libraries(relay_benchmark PRIVATE pairstore_protocol pairstore_uring)
+target_link_libraries(relay_benchmark PRIVATE pairstore_protocol pairstore_runtime_linux)

@@ -7,9 +7,9 @@
 #include <deque>
 #include <thread>
 
-#include "io/condition.h"
 #include "protocol/connection.h"
-#include "uring/uring_runtime.h"
+#include "runtime/condition.h"
+#include "runtime/linux/uring_runtime.h"
 
 namespace pairstore {
 namespace {

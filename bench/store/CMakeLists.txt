@@ -1,5 +1,5 @@
 add_library(store_driver STATIC store_driver.cc)
-target_link_libraries(store_driver PUBLIC pairstore_log_store pairstore_load pairstore_shelf
+target_link_libraries(store_driver PUBLIC pairstore_store_log pairstore_cli_bench pairstore_shelf_server
                                           pairstore_shelf_client CLI11::CLI11)
 foreach(program IN ITEMS store_drain store_scale stripes_benchmark)
   add_executable(${program} ${program}.cc)

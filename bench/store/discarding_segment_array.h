@@ -2,9 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
-#include "buffered_tree/tree_page.h"
 #include "protocol/disks.pb.h"
-#include "stripes/geometry.h"
+#include "store/stripes/geometry.h"
+#include "store/tree/tree_page.h"
 
 namespace pairstore {
 

@@ -2,8 +2,8 @@
 
 #include <thread>
 
-#include "shelf/shelf_server.h"
-#include "shelf_client/shelf_reservation.h"
+#include "shelf/client/shelf_reservation.h"
+#include "shelf/server/shelf_server.h"
 #include "store_driver.h"
 
 namespace pairstore {

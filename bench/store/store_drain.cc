@@ -4,7 +4,7 @@
 
 #include "config/units.h"
 #include "local_shelves.h"
-#include "log_store/log_store.h"
+#include "store/log/log_store.h"
 
 namespace pairstore {
 namespace {

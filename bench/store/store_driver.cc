@@ -4,8 +4,8 @@
 #include <ctime>
 #include <numeric>
 
+#include "cli/bench/traffic_shape.h"
 #include "config/topology.h"
-#include "load/traffic_shape.h"
 
 namespace pairstore {
 namespace {

@@ -1,10 +1,10 @@
 // Plays the checkpointer for the store benchmarks.
 #pragma once
 
-#include "load/fast_random.h"
-#include "load/latency_histogram.h"
+#include "cli/bench/fast_random.h"
+#include "cli/bench/latency_histogram.h"
+#include "runtime/linux/uring_runtime.h"
 #include "store/store.h"
-#include "uring/uring_runtime.h"
 
 namespace pairstore {
 

@@ -5,7 +5,7 @@
 
 #include "config/units.h"
 #include "discarding_segment_array.h"
-#include "log_store/log_store.h"
+#include "store/log/log_store.h"
 #include "store_driver.h"
 
 namespace pairstore {

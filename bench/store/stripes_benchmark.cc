@@ -4,10 +4,10 @@
 #include <filesystem>
 #include <random>
 
-#include "io/condition.h"
 #include "local_shelves.h"
-#include "stripes/segment_array.h"
-#include "uring/uring_runtime.h"
+#include "runtime/condition.h"
+#include "runtime/linux/uring_runtime.h"
+#include "store/stripes/segment_array.h"
 
 namespace pairstore {
 namespace {

@@ -1,13 +1,15 @@
 pairstore_add_library(cli
-  pairstore_admin
-  pairstore_client
-  pairstore_dev
-  pairstore_gateway
-  pairstore_load
+  pairstore_manager_admin
+  pairstore_host_client
+  pairstore_cli_dev
+  pairstore_host_gateway
+  pairstore_cli_bench
+  pairstore_daemon_nodes
   pairstore_manager
-  pairstore_nvme
+  pairstore_frontend_nvme
   CLI11::CLI11
   nlohmann_json::nlohmann_json)
+pairstore_add_source_directories(cli commands)
 set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
                             PAIRSTORE_VERSION="${PROJECT_VERSION}")
 

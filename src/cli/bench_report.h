@@ -1,6 +1,6 @@
 #pragma once
 
-#include "load/load_runner.h"
+#include "cli/bench/load_runner.h"
 
 namespace pairstore {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "deployment/config_generator.h"
+#include "cli/deployment/config_generator.h"
 
 namespace pairstore {
 

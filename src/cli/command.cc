@@ -5,7 +5,7 @@
 #include <cmath>
 
 #include "config/units.h"
-#include "uring/uring_runtime.h"
+#include "runtime/linux/uring_runtime.h"
 
 namespace pairstore {
 

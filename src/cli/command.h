@@ -16,7 +16,7 @@
 
 #include "base/task.h"
 #include "config/config_file.h"
-#include "io/runtime.h"
+#include "runtime/runtime.h"
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;

@@ -1,1 +1,1 @@
-pairstore_add_library(config pairstore_io absl::time tomlplusplus::tomlplusplus)
+pairstore_add_library(config pairstore_runtime absl::time tomlplusplus::tomlplusplus)

@@ -7,7 +7,7 @@
 
 #include "config/principal.h"
 #include "config/settings.h"
-#include "io/network.h"
+#include "runtime/network.h"
 
 namespace pairstore {
 

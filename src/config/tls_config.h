@@ -7,10 +7,6 @@ namespace pairstore {
 
 // The stem of the certificate authority's files. No node may have this name.
 inline constexpr const char* kAuthorityName = "ca";
-// How long before its expiry a certificate is due for renewal.
-inline constexpr std::chrono::days kCertificateRenewalPeriod(90);
-inline constexpr std::string_view kCertificateAdvice =
-    "run `pairstore certificates create` and copy the files to the node";
 
 struct NodeAddresses {
   std::string node_name;

@@ -3,7 +3,7 @@
 #include <string>
 #include <string_view>
 
-#include "io/network.h"
+#include "runtime/network.h"
 
 namespace pairstore {
 

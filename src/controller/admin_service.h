@@ -2,10 +2,10 @@
 
 #include <list>
 
-#include "controller/event_log.h"
 #include "controller/load_meter.h"
 #include "controller/pool_node.h"
 #include "ha/coordinator.h"
+#include "telemetry/events/event_log.h"
 
 namespace pairstore {
 

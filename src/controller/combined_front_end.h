@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/load_meter.h"
-#include "nvme/target.h"
+#include "frontend/nvme/target.h"
 
 namespace pairstore {
 

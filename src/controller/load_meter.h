@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "io/periodic_timer.h"
 #include "protocol/admin.pb.h"
 #include "protocol/host_protocol.h"
+#include "runtime/periodic_timer.h"
 
 namespace pairstore {
 

@@ -3,7 +3,7 @@
 #include "base/audit.h"
 #include "controller/admin_service.h"
 #include "controller/combined_front_end.h"
-#include "controller/host_service.h"
+#include "frontend/native/host_service.h"
 #include "protocol/endpoints.h"
 
 namespace pairstore {

@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "config/cluster_config.h"
-#include "io/runtime.h"
 #include "protocol/admin.pb.h"
+#include "runtime/runtime.h"
 
 namespace pairstore {
 

@@ -1,2 +1,2 @@
-pairstore_add_library(daemon pairstore_controller pairstore_metrics pairstore_shelf pairstore_uring
-                      pairstore_audit pairstore_watchdog absl::time Threads::Threads)
+pairstore_add_library(daemon pairstore_runtime_process pairstore_telemetry_audit
+                      pairstore_telemetry_metrics absl::time)

@@ -5,7 +5,7 @@
 #include <future>
 #include <thread>
 
-#include "audit/audit_writer.h"
+#include "telemetry/audit/audit_writer.h"
 
 namespace pairstore {
 namespace {

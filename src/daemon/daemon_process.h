@@ -6,11 +6,11 @@
 
 #include "base/audit.h"
 #include "base/logger.h"
-#include "daemon/daemons.h"
-#include "daemon/node_directory.h"
-#include "daemon/process_environment.h"
-#include "metrics/metrics_server.h"
-#include "uring/uring_runtime.h"
+#include "daemon/daemon_options.h"
+#include "runtime/linux/uring_runtime.h"
+#include "runtime/process/node_directory.h"
+#include "runtime/process/process_environment.h"
+#include "telemetry/metrics/metrics_server.h"
 
 namespace pairstore {
 

@@ -1,1 +1,2 @@
-pairstore_add_library(ha pairstore_pool pairstore_store_worker)
+pairstore_add_library(ha pairstore_frontend pairstore_store_worker)
+pairstore_add_source_directories(ha detection mailbox mirror)

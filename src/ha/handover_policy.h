@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ha/host_front_end.h"
+#include "frontend/host_front_end.h"
 #include "ha/ownership.h"
 
 namespace pairstore {

@@ -4,9 +4,9 @@
 #include <limits>
 
 #include "base/test_hooks.h"
-#include "ha/mailbox_quorum.h"
-#include "io/condition.h"
+#include "ha/mailbox/mailbox_quorum.h"
 #include "journal/position_encoding.h"
+#include "runtime/condition.h"
 
 namespace pairstore {
 namespace {

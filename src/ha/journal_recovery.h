@@ -4,7 +4,7 @@
 #include "base/task.h"
 #include "journal/journal_ring.h"
 #include "protocol/mailbox.pb.h"
-#include "shelf_client/shelf_reservation.h"
+#include "shelf/client/shelf_reservation.h"
 
 namespace pairstore {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "ha/partner_monitor.h"
+#include "ha/detection/partner_monitor.h"
 #include "ha/replica.h"
-#include "store_worker/store_worker.h"
+#include "store/worker/store_worker.h"
 
 namespace pairstore {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "ha/replicator.h"
+#include "ha/mirror/replicator.h"
 #include "pool/pool_server.h"
-#include "store_worker/store_proxy.h"
+#include "store/worker/store_proxy.h"
 
 namespace pairstore {
 

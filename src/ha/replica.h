@@ -1,7 +1,7 @@
 #pragma once
 
 #include "journal/journal_region.h"
-#include "pool/pool_state.h"
+#include "pool/state/pool_state.h"
 #include "protocol/mailbox.pb.h"
 
 namespace pairstore {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "ha/mailbox_reader.h"
-#include "ha/mirror_receiver.h"
+#include "ha/mailbox/mailbox_reader.h"
+#include "ha/mirror/mirror_receiver.h"
 #include "ha/takeover.h"
 
 namespace pairstore {

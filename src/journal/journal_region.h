@@ -3,8 +3,8 @@
 #include <array>
 
 #include "config/cluster_config.h"
-#include "io/runtime.h"
 #include "journal/journal_ring.h"
+#include "runtime/runtime.h"
 
 namespace pairstore {
 

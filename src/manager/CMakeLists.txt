@@ -1,2 +1,3 @@
-pairstore_add_library(manager pairstore_catalog pairstore_console pairstore_daemon
-                      pairstore_migration)
+pairstore_add_library(manager pairstore_daemon pairstore_manager_catalog pairstore_manager_console
+                      pairstore_manager_moves)
+pairstore_add_source_directories(manager routes)

@@ -3,9 +3,9 @@
 #include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
-#include "api/credentials.h"
 #include "config/units.h"
-#include "manager/route.h"
+#include "manager/routes/route.h"
+#include "protocol/api/credentials.h"
 
 namespace pairstore {
 namespace {

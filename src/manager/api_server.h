@@ -1,9 +1,9 @@
 #pragma once
 
-#include "audit/audit_log.h"
-#include "http/http_server.h"
 #include "manager/manager.h"
-#include "metrics/metric_set.h"
+#include "telemetry/audit/audit_log.h"
+#include "telemetry/http/http_server.h"
+#include "telemetry/metrics/metric_set.h"
 
 namespace pairstore {
 

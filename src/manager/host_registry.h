@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog/catalog.h"
+#include "manager/catalog/catalog.h"
 
 namespace pairstore {
 

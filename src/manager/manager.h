@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog/change_executor.h"
+#include "manager/catalog/change_executor.h"
 #include "manager/host_registry.h"
 #include "manager/move_runner.h"
 #include "manager/placer.h"

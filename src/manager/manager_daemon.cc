@@ -6,7 +6,7 @@
 #include "daemon/daemon_process.h"
 #include "manager/api_server.h"
 #include "manager/reconciler.h"
-#include "manager/route.h"
+#include "manager/routes/route.h"
 
 namespace pairstore {
 

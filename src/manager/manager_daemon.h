@@ -1,7 +1,8 @@
 #pragma once
 
-#include "api/messages.h"
-#include "daemon/daemons.h"
+#include "config/cluster_config.h"
+#include "daemon/daemon_options.h"
+#include "protocol/api/messages.h"
 
 namespace pairstore {
 

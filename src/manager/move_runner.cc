@@ -1,6 +1,6 @@
 #include "manager/move_runner.h"
 
-#include "api/messages.h"
+#include "protocol/api/messages.h"
 
 namespace pairstore {
 namespace {

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "base/logger.h"
-#include "catalog/catalog.h"
-#include "migration/volume_move.h"
+#include "manager/catalog/catalog.h"
+#include "manager/moves/volume_move.h"
 
 namespace pairstore {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "admin/pair_load.h"
+#include "manager/admin/pair_load.h"
 
 namespace pairstore {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "catalog/cluster_file.h"
-#include "catalog/pool_gateway.h"
+#include "manager/catalog/cluster_file.h"
+#include "manager/catalog/pool_gateway.h"
 
 namespace pairstore {
 

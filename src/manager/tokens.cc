@@ -1,6 +1,6 @@
 #include <absl/strings/str_split.h>
 
-#include "manager/route.h"
+#include "manager/routes/route.h"
 #include "protocol/principal.h"
 #include "protocol/volume_rules.h"
 

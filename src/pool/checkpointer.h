@@ -1,8 +1,8 @@
 #pragma once
 
-#include "io/condition.h"
 #include "pool/checkpoint_urgency.h"
 #include "pool/journal_writer.h"
+#include "runtime/condition.h"
 
 namespace pairstore {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "pool/pool_state.h"
 #include "pool/replication.h"
+#include "pool/state/pool_state.h"
 
 namespace pairstore {
 

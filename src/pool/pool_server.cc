@@ -1,6 +1,6 @@
 #include "pool/pool_server.h"
 
-#include "pool/host_guard.h"
+#include "pool/access/host_guard.h"
 
 namespace pairstore {
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "pool/move_queries.h"
-#include "pool/read_path.h"
-#include "pool/volume_throttle.h"
-#include "pool/write_path.h"
+#include "pool/moves/move_queries.h"
+#include "pool/requests/read_path.h"
+#include "pool/requests/volume_throttle.h"
+#include "pool/requests/write_path.h"
 
 namespace pairstore {
 

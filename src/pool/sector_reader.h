@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pool/pool_state.h"
+#include "pool/state/pool_state.h"
 
 namespace pairstore {
 

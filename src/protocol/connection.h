@@ -4,9 +4,9 @@
 #include <memory>
 #include <string>
 
-#include "io/runtime.h"
 #include "protocol/frame.h"
 #include "protocol/principal.h"
+#include "runtime/runtime.h"
 
 namespace pairstore {
 

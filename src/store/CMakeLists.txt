@@ -1,1 +1,1 @@
-pairstore_add_library(store pairstore_protocol)
+pairstore_add_library(store pairstore_shelf)

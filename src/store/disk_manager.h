@@ -1,7 +1,7 @@
 #pragma once
 
 #include "config/cluster_config.h"
-#include "store/disk_array.h"
+#include "shelf/disk_array.h"
 
 namespace pairstore {
 namespace proto {

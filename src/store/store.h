@@ -7,8 +7,8 @@
 #include "base/logger.h"
 #include "base/task.h"
 #include "config/cluster_config.h"
-#include "io/runtime.h"
-#include "store/disk_array.h"
+#include "runtime/runtime.h"
+#include "shelf/disk_array.h"
 #include "store/disk_manager.h"
 
 namespace pairstore {

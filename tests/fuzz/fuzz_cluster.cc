@@ -1,8 +1,8 @@
 #include "fuzz/fuzz_cluster.h"
 
+#include "cli/deployment/config_generator.h"
 #include "controller/pool_node.h"
-#include "deployment/config_generator.h"
-#include "shelf/shelf_server.h"
+#include "shelf/server/shelf_server.h"
 
 namespace pairstore::fuzz {
 namespace {

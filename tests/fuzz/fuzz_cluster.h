@@ -2,7 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "client/pool_client.h"
+#include "host/client/pool_client.h"
 #include "simulation/runtime/world.h"
 
 namespace pairstore::fuzz {

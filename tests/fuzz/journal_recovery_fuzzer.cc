@@ -5,7 +5,7 @@
 #include "fuzz/fuzz_target.h"
 #include "fuzz/seed_commands.h"
 #include "ha/journal_recovery.h"
-#include "pool/pool_state.h"
+#include "pool/state/pool_state.h"
 
 namespace pairstore::fuzz {
 namespace {

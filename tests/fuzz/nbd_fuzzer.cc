@@ -3,8 +3,8 @@
 #include "fuzz/fuzz_cluster.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/raw_peer.h"
-#include "nbd/nbd_protocol.h"
-#include "nbd/nbd_server.h"
+#include "host/nbd/nbd_protocol.h"
+#include "host/nbd/nbd_server.h"
 
 namespace pairstore::fuzz {
 namespace {

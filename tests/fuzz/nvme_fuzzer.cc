@@ -1,10 +1,10 @@
 // Sends arbitrary bytes to an NVMe target, on a new connection and on both queues of an
 // association. The host must not be able to change a volume that is not mapped to it.
+#include "frontend/nvme/identifiers.h"
 #include "fuzz/fuzz_cluster.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/raw_peer.h"
-#include "nvme/identifiers.h"
-#include "unit/nvme/initiator_queue.h"
+#include "unit/frontend/nvme/initiator_queue.h"
 
 namespace pairstore::fuzz {
 namespace {

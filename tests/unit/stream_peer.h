@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/network.h"
+#include "runtime/network.h"
 
 namespace pairstore {
 

@@ -3,10 +3,10 @@
 
 #include <array>
 
-#include "cli/attach_command.h"
-#include "cli/bench_command.h"
-#include "cli/commands.h"
-#include "daemon/process_environment.h"
+#include "cli/commands/attach_command.h"
+#include "cli/commands/bench_command.h"
+#include "cli/commands/commands.h"
+#include "runtime/process/process_environment.h"
 
 int main(int argc, char** argv) {
   constexpr std::array kCommands{

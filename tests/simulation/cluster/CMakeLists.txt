@@ -1,2 +1,2 @@
-pairstore_add_library(simulated_cluster pairstore_simulated_runtime pairstore_admin pairstore_client
-                      pairstore_controller pairstore_shelf pairstore_watchdog)
+pairstore_add_library(simulated_cluster pairstore_simulated_runtime pairstore_manager_admin pairstore_host_client
+                      pairstore_controller pairstore_shelf_server pairstore_ha_watchdog)

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "admin/admin_client.h"
 #include "config/topology.h"
+#include "manager/admin/admin_client.h"
 
 namespace pairstore::simulation {
 namespace {

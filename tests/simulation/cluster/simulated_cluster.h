@@ -9,7 +9,7 @@
 
 #include <deque>
 
-#include "client/pool_client.h"
+#include "host/client/pool_client.h"
 #include "simulation/cluster/simulated_nodes.h"
 
 namespace pairstore::simulation {

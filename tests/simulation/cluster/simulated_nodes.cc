@@ -1,6 +1,6 @@
 #include "simulation/cluster/simulated_nodes.h"
 
-#include "io/periodic_timer.h"
+#include "runtime/periodic_timer.h"
 
 namespace pairstore::simulation {
 

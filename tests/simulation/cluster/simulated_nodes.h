@@ -3,9 +3,9 @@
 #pragma once
 
 #include "controller/pool_node.h"
-#include "shelf/shelf_server.h"
+#include "ha/watchdog/watchdog.h"
+#include "shelf/server/shelf_server.h"
 #include "simulation/runtime/world.h"
-#include "watchdog/watchdog.h"
 
 namespace pairstore::simulation {
 

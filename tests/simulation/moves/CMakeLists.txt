@@ -1,3 +1,3 @@
 if(PAIRSTORE_TEST_HOOKS)
-  pairstore_add_test(moves pairstore_migration pairstore_simulation spdlog::spdlog)
+  pairstore_add_test(moves pairstore_manager_moves pairstore_simulation spdlog::spdlog)
 endif()

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "io/condition.h"
 #include "protocol/host_protocol.h"
+#include "runtime/condition.h"
 
 namespace pairstore::simulation {
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "client/volume_client.h"
-#include "migration/volume_move.h"
+#include "host/client/volume_client.h"
+#include "manager/moves/volume_move.h"
 #include "simulation/simulator/request_history.h"
 
 namespace pairstore::simulation {

@@ -1,2 +1,2 @@
-pairstore_add_library(simulated_runtime pairstore_io)
+pairstore_add_library(simulated_runtime pairstore_runtime)
 target_include_directories(pairstore_simulated_runtime PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "io/clock.h"
+#include "runtime/clock.h"
 #include "simulation/runtime/scheduler.h"
 
 namespace pairstore::simulation {

@@ -4,7 +4,7 @@
 #include <tuple>
 #include <vector>
 
-#include "io/network.h"
+#include "runtime/network.h"
 #include "simulation/runtime/event_loop.h"
 #include "simulation/runtime/link.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/runtime.h"
+#include "runtime/runtime.h"
 #include "simulation/runtime/random.h"
 
 namespace pairstore::simulation {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "io/network.h"
+#include "runtime/network.h"
 #include "simulation/runtime/event_loop.h"
 #include "simulation/runtime/link.h"
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <string>
 
-#include "io/file_system.h"
+#include "runtime/file_system.h"
 #include "simulation/runtime/event_loop.h"
 #include "simulation/runtime/simulated_file.h"
 

@@ -13,7 +13,7 @@
 #include <list>
 #include <string>
 
-#include "io/runtime.h"
+#include "runtime/runtime.h"
 #include "simulation/runtime/simulated_network.h"
 #include "simulation/runtime/storage.h"
 

@@ -1,6 +1,6 @@
 #include "simulation/simulator/fault.h"
 
-#include "stripes/geometry.h"
+#include "store/stripes/geometry.h"
 
 namespace pairstore::simulation {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/condition.h"
+#include "runtime/condition.h"
 #include "simulation/simulator/run_context.h"
 
 namespace pairstore::simulation {

@@ -1,6 +1,6 @@
 #include "simulation/simulator/sector_io.h"
 
-#include "load/sector_pattern.h"
+#include "cli/bench/sector_pattern.h"
 
 namespace pairstore::simulation {
 

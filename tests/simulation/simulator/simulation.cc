@@ -1,7 +1,7 @@
 #include "simulation/simulator/simulation.h"
 
-#include "admin/disk_operations.h"
-#include "admin/pool_check.h"
+#include "manager/admin/disk_operations.h"
+#include "manager/admin/pool_check.h"
 #include "simulation/simulator/stored_records.h"
 
 namespace pairstore::simulation {

@@ -1,6 +1,6 @@
 // Power loss, I/O errors, and lost, rolled-back or corrupt journals and disks.
-#include "admin/admin_client.h"
-#include "shelf/shelf_disk.h"
+#include "manager/admin/admin_client.h"
+#include "shelf/server/shelf_disk.h"
 #include "simulation/simulator/fault.h"
 #include "simulation/simulator/stored_records.h"
 

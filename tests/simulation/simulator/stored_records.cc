@@ -1,7 +1,7 @@
 #include "simulation/simulator/stored_records.h"
 
 #include "protocol/frame.h"
-#include "shelf/disk_set.h"
+#include "shelf/server/disk_set.h"
 
 namespace pairstore::simulation {
 

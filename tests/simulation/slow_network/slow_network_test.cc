@@ -2,9 +2,9 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "admin/pool_move.h"
 #include "base/test_hooks.h"
-#include "io/condition.h"
+#include "manager/admin/pool_move.h"
+#include "runtime/condition.h"
 #include "simulation/cluster/simulated_cluster.h"
 
 namespace pairstore::simulation {

@@ -1,4 +1,4 @@
-#include "daemon/cuttable_network.h"
+#include "daemon/nodes/cuttable_network.h"
 
 #include <gtest/gtest.h>
 

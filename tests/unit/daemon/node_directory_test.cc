@@ -1,4 +1,4 @@
-#include "daemon/node_directory.h"
+#include "runtime/process/node_directory.h"
 
 #include <thread>
 

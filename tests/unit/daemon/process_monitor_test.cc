@@ -1,10 +1,10 @@
-#include "daemon/process_monitor.h"
+#include "daemon/nodes/process_monitor.h"
 
 #include <fcntl.h>
 
 #include <csignal>
 
-#include "daemon/process_handle.h"
+#include "runtime/process/process_handle.h"
 #include "unit/daemon/directory_fixture.h"
 
 namespace pairstore {

@@ -1,4 +1,4 @@
-#include "daemon/status_page.h"
+#include "daemon/nodes/status_page.h"
 
 #include <future>
 

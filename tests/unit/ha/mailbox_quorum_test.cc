@@ -1,4 +1,4 @@
-#include "ha/mailbox_quorum.h"
+#include "ha/mailbox/mailbox_quorum.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "pool/fair_queue.h"
+#include "pool/requests/fair_queue.h"
 
 #include <gmock/gmock.h>
 

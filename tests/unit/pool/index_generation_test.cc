@@ -1,4 +1,4 @@
-#include "pool/index_generation.h"
+#include "pool/state/index_generation.h"
 
 #include <gtest/gtest.h>
 

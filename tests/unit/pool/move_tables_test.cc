@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "pool/export_tracker.h"
-#include "pool/import_table.h"
+#include "pool/moves/export_tracker.h"
+#include "pool/moves/import_table.h"
 #include "simulation/runtime/world.h"
 
 namespace pairstore {

@@ -1,4 +1,4 @@
-#include "pool/session_table.h"
+#include "pool/state/session_table.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "pool/volume_catalog.h"
+#include "pool/state/volume_catalog.h"
 
 #include <gtest/gtest.h>
 

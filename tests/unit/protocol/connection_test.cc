@@ -1,5 +1,5 @@
 #include "protocol/handshake.h"
-#include "unit/uring/runtime_fixture.h"
+#include "unit/runtime/linux/runtime_fixture.h"
 
 namespace pairstore {
 namespace {

@@ -1,6 +1,6 @@
 #include "protocol/handshake.h"
 
-#include "unit/uring/runtime_fixture.h"
+#include "unit/runtime/linux/runtime_fixture.h"
 
 namespace pairstore {
 namespace {

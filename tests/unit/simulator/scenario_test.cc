@@ -2,8 +2,8 @@
 // keeps its meaning when the code changes.
 #include <gmock/gmock.h>
 
-#include "admin/disk_operations.h"
-#include "admin/pool_check.h"
+#include "manager/admin/disk_operations.h"
+#include "manager/admin/pool_check.h"
 #include "simulation/simulator/simulation.h"
 #include "simulation/simulator/stored_records.h"
 

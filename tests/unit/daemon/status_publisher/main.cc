@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "daemon/status_page.h"
+#include "daemon/nodes/status_page.h"
 
 int main(int argument_count, char** arguments) {
   constexpr unsigned kMaxLifetimeSeconds = 300;  // Ends the process if its test has crashed.

@@ -1,1 +1,0 @@
-pairstore_add_library(audit pairstore_api absl::time)

@@ -1,1 +1,0 @@
-pairstore_add_library(block_map pairstore_buffered_tree)

@@ -1,1 +1,0 @@
-pairstore_add_library(buffered_tree pairstore_segment_log)

@@ -1,1 +1,0 @@
-pairstore_add_library(catalog pairstore_admin pairstore_api pairstore_client pairstore_uring)

@@ -1,0 +1,1 @@
+pairstore_add_library(cli_bench pairstore_manager_admin pairstore_protocol_api pairstore_host_client pairstore_runtime_linux)

@@ -1,0 +1,94 @@
+#include "cli/bench/load_host.h"
+
+#include <algorithm>
+
+#include "protocol/host_protocol.h"
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kCloseTimeout = std::chrono::seconds(5);
+
+}  // namespace
+
+LoadHost::LoadHost(const LoadContext& context, uint32_t index, LoadVolume& volume,
+                   std::unique_ptr<PoolClient> client)
+    : context_(context),
+      index_(index),
+      volume_(volume),
+      client_(std::move(client)),
+      random_(context.runtime.generate_random()) {}
+
+Task<> LoadHost::open_session() {
+  const Status status = co_await client_->open_session();
+  if (!status) record_error(status.error());
+}
+
+Task<> LoadHost::close_session() {
+  context_.statistics.resend_count += client_->get_statistics().resend_count;
+  // A session that cannot be closed expires.
+  std::ignore = co_await client_->close_session(kCloseTimeout);
+}
+
+Task<> LoadHost::sweep_volume(bool is_write, std::atomic<uint64_t>& cursor) {
+  const uint64_t block_size = context_.workload.block_size;
+  const uint64_t chunk_size = align_up(kMaxTransferSize, block_size);
+  const uint64_t end_offset = volume_.block_count * block_size;
+  LoadRequest request{.is_write = is_write};
+  while (!is_write || !context_.should_stop) {
+    request.offset = cursor.fetch_add(chunk_size);
+    if (request.offset >= end_offset) break;
+    request.length = std::min(chunk_size, end_offset - request.offset);
+    if (!is_write && !volume_.verifier->may_be_written(request.offset, request.length)) continue;
+
+    Completion<bool> completion;
+    request.on_complete = completion.make_callback();
+    send_request(request);
+    const bool is_successful = co_await completion;
+    if (!is_successful) break;
+    if (!is_write) context_.statistics.verified_block_count += request.length / block_size;
+  }
+}
+
+void LoadHost::send_request(LoadRequest& request) {
+  if (request.buffer.size() < request.length) request.buffer.resize(request.length);
+  request.host_index = index_;
+  volume_.verifier->begin_request(request, random_);
+  request.send_time = context_.runtime.get_time();
+  const auto on_reply = [this, &request](const Status& status) {
+    finish_request(request, status);
+    std::exchange(request.on_complete, nullptr)(status.has_value());
+  };
+
+  const VolumeId volume_id = volume_.description.id;
+  if (!request.is_write) {
+    client_->read(volume_id, request.offset, request.get_data(), on_reply);
+  } else if (request.value == 0) {
+    client_->zero(volume_id, request.offset, request.length, on_reply);
+  } else {
+    volume_.verifier->fill_buffer(request);
+    client_->write(volume_id, request.offset, request.get_data(), on_reply);
+  }
+}
+
+void LoadHost::finish_request(LoadRequest& request, const Status& status) {
+  request.success_time = status ? std::optional(context_.runtime.get_time()) : std::nullopt;
+  if (!status) record_error(status.error());
+  if (const Status verified = volume_.verifier->end_request(request); !verified) {
+    ++context_.statistics.mismatch_count;
+    add_failure_message(verified.error());
+  }
+}
+
+void LoadHost::record_error(const Error& error) {
+  ++context_.statistics.error_count;
+  add_failure_message(error);
+  context_.should_stop = true;
+}
+
+void LoadHost::add_failure_message(const Error& error) {
+  context_.statistics.add_failure_message(
+      fmt::format("volume '{}': {}", volume_.description.name, error.message));
+}
+
+}  // namespace pairstore

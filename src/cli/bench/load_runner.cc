@@ -1,0 +1,189 @@
+#include "cli/bench/load_runner.h"
+
+#include <deque>
+#include <thread>
+
+#include "cli/bench/history_recorder.h"
+#include "cli/bench/request_generator.h"
+#include "cli/bench/target_volumes.h"
+#include "cli/bench/traffic_shape.h"
+#include "cli/bench/version_verifier.h"
+#include "runtime/linux/uring_runtime.h"
+
+namespace pairstore {
+namespace {
+
+// The hosts of a run, spread over one event loop per thread.
+class HostGroup {
+ public:
+  HostGroup(LoadReport& report, std::atomic<bool>& should_stop)
+      : report_(report), workload_(report.workload), should_stop_(should_stop) {}
+
+  Status create_hosts(HistoryFile& history) {
+    for (uint32_t index = 0; index < workload_.thread_count; ++index) {
+      Result<std::unique_ptr<UringRuntime>> runtime = UringRuntime::create();
+      if (!runtime) return forward_error(runtime);
+      workers_.emplace_back().runtime = std::move(*runtime);
+    }
+    for (const VolumeDescription& description : report_.volumes) add_volume(description, history);
+
+    std::vector<size_t> pool_of_host;
+    for (uint32_t index = 0; index < workload_.host_count; ++index) {
+      const PoolLocator& pool = volumes_[index % volumes_.size()].description.pool;
+      pool_of_host.push_back(pool.pool_index * pool.cluster->pairs.size() + pool.pair_index);
+    }
+    rate_shares_ =
+        compute_host_shares(pool_of_host, workload_.is_skewed && workload_.is_open_loop());
+
+    for (uint32_t index = 0; index < workload_.host_count; ++index) {
+      Worker& worker = *std::ranges::min_element(workers_, {}, &Worker::rate_share);
+      worker.rate_share += rate_shares_[index];
+      LoadVolume& volume = volumes_[index % volumes_.size()];
+      const PoolLocator& pool = volume.description.pool;
+      // One host per volume is enough to report that its pool stalls.
+      const PoolClientOptions options{.request_timeout = workload_.timeout,
+                                      .is_logging_enabled = index < volumes_.size()};
+      const LoadContext context{*worker.runtime, workload_, worker.statistics, should_stop_};
+      const auto pools = std::make_shared<PoolClientSet>(*worker.runtime, *pool.cluster, options);
+      worker.hosts.emplace_back(
+          context, index, volume,
+          create_volume_client(*worker.runtime, pools, pool, volume.description.id));
+    }
+    return {};
+  }
+
+  void run_phases(const std::function<void(LoadPhase)>& on_phase) {
+    run_on_every_host(&LoadHost::open_session);
+    if (workload_.read_fraction > 0 && !workload_.is_shared() && !workload_.skips_prefill) {
+      on_phase(LoadPhase::kPrefill);
+      run_on_every_host(&LoadHost::prefill_volume);
+      run_on_every_host([this](const LoadHost& host) { return wait_after_prefill(host); });
+    }
+    if (!should_stop_) {
+      on_phase(LoadPhase::kLoad);
+      run_timed_phase();
+    }
+    on_phase(LoadPhase::kReadBack);
+    run_on_every_host(&LoadHost::read_back_volume);
+    run_on_every_host(&LoadHost::close_session);
+    report_.statistics.volumes.resize(volumes_.size());
+    for (const Worker& worker : workers_) report_.statistics.merge(worker.statistics);
+  }
+
+ private:
+  using HostFunction = std::function<Task<>(LoadHost&)>;
+
+  struct Worker {
+    std::unique_ptr<UringRuntime> runtime;
+    LoadStatistics statistics;
+    std::deque<LoadHost> hosts;
+    double rate_share = 0;
+  };
+
+  void add_volume(const VolumeDescription& description, HistoryFile& history) {
+    const uint64_t volume_key = workers_.front().runtime->generate_random();
+    LoadVolume& volume = volumes_.emplace_back();
+    volume.description = description;
+    volume.index = volumes_.size() - 1;
+    volume.block_count = description.size_bytes / workload_.block_size;
+    if (workload_.is_shared()) {
+      volume.verifier = std::make_unique<HistoryRecorder>(volume_key, volume.index, history);
+    } else {
+      volume.verifier =
+          std::make_unique<VersionVerifier>(volume_key, workload_.block_size, volume.block_count);
+    }
+  }
+
+  Task<> wait_after_prefill(const LoadHost& host) {
+    if (host.get_index() > 0) co_return;
+    co_await wait_for_journal_drain(*workers_.front().runtime, report_.volumes);
+  }
+
+  void run_timed_phase() {
+    const Clock& clock = *workers_.front().runtime;  // Every UringRuntime has the same clock.
+    const TimePoint start_time = clock.get_time();
+    run_on_every_host([&](LoadHost& host) {
+      return generate_requests(host, start_time, rate_shares_[host.get_index()]);
+    });
+    report_.elapsed = clock.get_time() - start_time;
+  }
+
+  // Every event loop runs until the last host has finished, so that keepalives continue.
+  void run_on_every_host(const HostFunction& function) {
+    busy_worker_count_ = workers_.size();
+    std::vector<std::jthread> threads;
+    threads.reserve(workers_.size());
+    for (Worker& worker : workers_) {
+      threads.emplace_back([&] {
+        const Task<> task = run_on_worker(worker, function);
+        worker.runtime->run();
+      });
+    }
+  }
+
+  Task<> run_on_worker(Worker& worker, const HostFunction& function) {
+    std::vector<Task<>> tasks;
+    tasks.reserve(worker.hosts.size());
+    for (LoadHost& host : worker.hosts) tasks.push_back(function(host));
+    for (const Task<>& task : tasks) co_await task;
+    if (--busy_worker_count_ > 0) co_return;
+    for (const Worker& finished_worker : workers_) finished_worker.runtime->stop();
+  }
+
+  LoadReport& report_;
+  const Workload& workload_;
+  std::atomic<bool>& should_stop_;
+  std::deque<LoadVolume> volumes_;
+  std::deque<Worker> workers_;
+  std::vector<double> rate_shares_;
+  std::atomic<size_t> busy_worker_count_ = 0;
+};
+
+Result<LoadReport> plan_run(UringRuntime& runtime, const ClusterConfig& cluster,
+                            const Workload& workload) {
+  const auto volumes = runtime.run_task(select_volumes(runtime, cluster, workload));
+  if (!volumes) return forward_error(volumes);
+  std::vector<uint64_t> range_sizes(volumes->size());
+  std::ranges::transform(*volumes, range_sizes.begin(), &VolumeDescription::size_bytes);
+  const Result<Workload> resolved =
+      resolve_workload(workload, range_sizes, std::thread::hardware_concurrency());
+  if (!resolved) return forward_error(resolved);
+  return LoadReport{.workload = *resolved, .volumes = *volumes};
+}
+
+void count_failure(const Status& status, LoadStatistics& statistics) {
+  if (status) return;
+  ++statistics.error_count;
+  statistics.failure_messages.push_back(status.error().message);
+}
+
+}  // namespace
+
+Result<LoadReport> run_load(const ClusterConfig& cluster, const Workload& workload,
+                            std::atomic<bool>& should_stop,
+                            const std::function<void(LoadPhase)>& on_phase) {
+  const Result<std::unique_ptr<UringRuntime>> created_runtime = UringRuntime::create();
+  if (!created_runtime) return forward_error(created_runtime);
+  UringRuntime& runtime = **created_runtime;
+  Result<LoadReport> report = plan_run(runtime, cluster, workload);
+  if (!report) return report;
+  HistoryFile history;
+  Status status = workload.is_shared() ? history.open(workload.history_path) : Status();
+  if (!status) return forward_error(status);
+
+  on_phase(LoadPhase::kPrepare);
+  status = runtime.run_task(prepare_volumes(runtime, cluster, workload, report->volumes));
+  if (status) {
+    HostGroup hosts(*report, should_stop);
+    status = hosts.create_hosts(history);
+    if (status) hosts.run_phases(on_phase);
+  }
+  const Status deleted =
+      runtime.run_task(delete_scratch_volumes(runtime, cluster, workload, report->volumes));
+  if (!status) return forward_error(status);
+  count_failure(deleted, report->statistics);
+  if (workload.is_shared()) count_failure(history.flush(), report->statistics);
+  return report;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/types.h"
+#include "cli/bench/fast_random.h"
+
+namespace pairstore {
+
+// One read or write of the load generator.
+struct LoadRequest {
+  bool is_write = false;
+  uint32_t host_index = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  // For a write, its SectorLabel::value, or 0 to write zeroes. For a read, private to the Verifier.
+  uint64_t value = 0;
+  TimePoint send_time;
+  std::optional<TimePoint> success_time;  // Absent if the request failed.
+  Bytes buffer;                           // At least length bytes.
+  Callback<bool> on_complete;  // Consumed by each send. The argument is false after an error.
+
+  [[nodiscard]] MutableByteSpan get_data() { return std::span(buffer).first(length); }
+};
+
+// Chooses the values written to one volume, which starts as zeroes, and checks what reads return.
+// Thread-safe.
+class Verifier {
+ public:
+  explicit Verifier(uint64_t volume_key) : volume_key_(volume_key) {}
+  virtual ~Verifier() = default;
+
+  // request covers whole blocks. Sets its value, and may change the range of a one-block write.
+  virtual void begin_request(LoadRequest& request, FastRandom& random) = 0;
+  // Returns kCorruption if request is a read that returned wrong data.
+  virtual Status end_request(const LoadRequest& request) = 0;
+  // False if no write to these whole blocks has begun.
+  [[nodiscard]] virtual bool may_be_written(uint64_t offset, uint64_t length) const = 0;
+
+  void fill_buffer(LoadRequest& write) const;
+
+ protected:
+  // Returns the value that read returned for the sector at volume_offset, or 0 for zeroes. Fails if
+  // the sector is damaged or belongs to another offset, volume or run.
+  [[nodiscard]] Result<uint64_t> decode_value(const LoadRequest& read,
+                                              uint64_t volume_offset) const;
+
+ private:
+  uint64_t volume_key_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,128 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands/commands.h"
+#include "cli/output.h"
+#include "config/topology.h"
+#include "config/units.h"
+#include "manager/admin/disk_operations.h"
+
+namespace pairstore {
+namespace {
+
+struct DiskArguments {
+  std::string name;  // Of a disk or a pool.
+  bool is_json = false;
+};
+using Arguments = std::shared_ptr<DiskArguments>;
+
+Json describe_disk(const PoolLocator& pool, const proto::DataDiskStatus& disk) {
+  const DiskAddress address{static_cast<uint16_t>(disk.shelf_index() % kShelfCount),
+                            static_cast<uint16_t>(disk.slot_index())};
+  const std::string& health = proto::DiskHealth_Name(disk.health());
+  return {{"name", get_data_disk_name(pool, address)},
+          {"pool", pool.get_pool().name},
+          {"shelf", pool.get_pair().shelves[address.shelf_index].name},
+          {"state", absl::AsciiStrToLower(absl::StripPrefix(health, "DISK_HEALTH_"))},
+          {"size_bytes", pool.get_pool().data_disk_size_bytes},
+          {"used_bytes", disk.used_bytes()},
+          {"missing_bytes", disk.missing_bytes()},
+          {"repaired_block_count", disk.repaired_block_count()}};
+}
+
+void print_disks(const Json& disks) {
+  Table table{{"DISK", "STATE", "SIZE", "USED", "TO_REBUILD", "REPAIRED_BLOCKS"}};
+  for (const Json& disk : disks) {
+    table.push_back({disk["name"], disk["state"], format_rounded_size(disk["size_bytes"]),
+                     format_rounded_size(disk["used_bytes"]),
+                     format_rounded_size(disk["missing_bytes"]),
+                     disk["repaired_block_count"].dump()});
+  }
+  print_table(table);
+}
+
+Task<Status> run_list(Arguments arguments, Runtime& runtime, const ClusterConfig& config) {
+  const auto views = co_await fetch_pool_views(runtime, config, kDefaultStatusTimeout);
+  Json disks = Json::array();
+  std::vector<Error> errors;
+  for (const PoolView& view : views) {
+    const Result<proto::RedundancyStatus> redundancy = get_redundancy_status(view);
+    if (!redundancy) {
+      errors.push_back(redundancy.error());
+      continue;
+    }
+    for (const auto& disk : redundancy->disks()) disks.push_back(describe_disk(view.pool, disk));
+  }
+  if (arguments->is_json) {
+    print_json({{"disks", disks}});
+  } else {
+    print_disks(disks);
+  }
+  co_return combine_errors(errors);
+}
+
+Task<Status> run_fail(Arguments arguments, Runtime& runtime, const ClusterConfig& config) {
+  const Result<DiskLocator> disk = find_data_disk(config, arguments->name);
+  if (!disk) co_return forward_error(disk);
+  const Status status = co_await fail_disk(runtime, *disk);
+  if (status) fmt::print("{} is out of service until `pairstore disk replace`\n", arguments->name);
+  co_return status;
+}
+
+Task<Status> run_replace(Arguments arguments, Runtime& runtime, const ClusterConfig& config) {
+  const Result<DiskLocator> disk = find_data_disk(config, arguments->name);
+  if (!disk) co_return forward_error(disk);
+  const Status status = co_await replace_disk(runtime, *disk);
+  if (status) fmt::print("Replaced {}; `pairstore status` shows the rebuild\n", arguments->name);
+  co_return status;
+}
+
+Task<Status> run_add(Arguments arguments, Runtime& runtime, const ClusterConfig& config) {
+  const Result<PoolLocator> pool = find_pool(config, arguments->name);
+  if (!pool) co_return forward_error(pool);
+  const Result<size_t> disk_count = co_await add_disks(runtime, *pool);
+  if (!disk_count) co_return forward_error(disk_count);
+  if (*disk_count == 0) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "pool {} already has {} data disks per shelf; first raise its "
+                         "data_disks_per_shelf in every copy of the cluster file",
+                         arguments->name, pool->get_pool().data_disks_per_shelf);
+  }
+  fmt::print("Added {} disks to {}\n", *disk_count, arguments->name);
+  co_return Status();
+}
+
+Task<Status> run_scrub(Arguments arguments, Runtime& runtime, const ClusterConfig& config) {
+  const Result<PoolLocator> pool = find_pool(config, arguments->name);
+  if (!pool) co_return forward_error(pool);
+  const Status status = co_await start_scrub(runtime, *pool);
+  if (status) fmt::print("Scrubbing {}; `pairstore status` shows the progress\n", arguments->name);
+  co_return status;
+}
+
+}  // namespace
+
+void add_disk_commands(Command& root) {
+  const auto arguments = std::make_shared<DiskArguments>();
+  Command disk = root.add_subcommand("disk", "List, fail, replace, add and scrub data disks");
+  Command list = disk.add_subcommand("list", "Show the state of every data disk");
+  list.add_json_flag(arguments->is_json);
+  list.set_cluster_task(std::bind_front(run_list, arguments));
+
+  const auto add_command = [&](const std::string& name, const std::string& operand,
+                               const std::string& description, auto run_command) {
+    Command command = disk.add_subcommand(name, description);
+    const char* source = operand == "DISK" ? "disk list" : "status";
+    command.add_option(operand, arguments->name, fmt::format("A name from `pairstore {}`", source))
+        .set_required();
+    command.set_cluster_task(std::bind_front(run_command, arguments));
+  };
+  add_command("fail", "DISK", "Take a disk out of service", run_fail);
+  add_command("replace", "DISK", "Open a disk's file as a new disk, and rebuild it", run_replace);
+  add_command("add", "POOL", "Install the disks that were added to the cluster file", run_add);
+  add_command("scrub", "POOL", "Verify and repair all data and parity, online", run_scrub);
+}
+
+}  // namespace pairstore

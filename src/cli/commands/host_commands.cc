@@ -1,0 +1,144 @@
+#include <filesystem>
+
+#include "cli/commands/api_command.h"
+#include "cli/commands/commands.h"
+#include "cli/output.h"
+#include "config/config_file.h"
+#include "config/private_file.h"
+#include "protocol/principal.h"
+
+namespace pairstore {
+namespace {
+
+struct HostArguments {
+  std::string name;
+  std::string output_path;
+  std::string nqn;
+  bool allows_nqn_alone = false;
+  bool is_json = false;
+
+  [[nodiscard]] std::string get_path(std::string_view suffix = "") const {
+    return make_resource_path("hosts", name, suffix);
+  }
+  [[nodiscard]] Json describe_nvme_identity() const {
+    return {{"nqn", nqn}, {"allow_nqn_alone", allows_nqn_alone}};
+  }
+};
+
+void print_host_table(const Json& hosts) {
+  Table table{{"HOST", "CREDENTIAL ID", "NQN", "NQN ALONE"}};
+  for (const Json& host : hosts) {
+    const std::string nqn = host["nqn"];
+    table.push_back({host["name"], host["credential_id"], nqn.empty() ? "-" : nqn,
+                     host["allow_nqn_alone"].get<bool>() ? "allowed" : "refused"});
+  }
+  print_table(table);
+}
+
+Status check_replaceable(const std::string& path, const std::string& host_name) {
+  std::error_code ignored_error;  // Writing the file reports it.
+  if (!std::filesystem::exists(path, ignored_error)) return {};
+  const Result<ClusterConfig> existing = load_cluster_config(path);
+  if (existing && !existing->principal.is_administrator() &&
+      existing->principal.host_name == host_name)
+    return {};
+  return make_error(ErrorCode::kAlreadyExists,
+                    "{} exists and is not a host file of '{}'; choose another path with --output",
+                    path, host_name);
+}
+
+// The keys are derived here, so that no secret passes through the API.
+Status request_host_file(const ApiCaller& api, const HostArguments& arguments,
+                         const ApiRequest& request) {
+  const std::string path =
+      arguments.output_path.empty() ? arguments.name + ".toml" : arguments.output_path;
+  if (Status status = check_replaceable(path, arguments.name); !status) return status;
+  const Result<Json> host = api.send_request(request.method, request.path, request.body);
+  if (!host) return forward_error(host);
+  const auto credential_id = parse_credential_id(host->value("credential_id", ""));
+  if (!credential_id) return forward_error(credential_id);
+
+  const std::string& secret = api.config.secret;
+  ClusterConfig config = api.config;
+  config.principal = {arguments.name, *credential_id};
+  config.secret = derive_handshake_key(secret, config.principal);
+  const std::string text = format_host_config(
+      config, derive_nvme_secret(secret, config.principal, HostKeyUse::kNvmeHost),
+      derive_nvme_secret(secret, config.principal, HostKeyUse::kNvmeController));
+  if (const Status status = write_private_file(path, text); !status) {
+    return make_error(status.error().code, "{}; write the file with 'pairstore host export {}'",
+                      status.error().message, arguments.name);
+  }
+  print_notice(fmt::format("wrote {}; copy it to the host and pass it as --config", path));
+  return print_response(host, arguments.is_json,
+                        [](const Json& entry) { print_host_table(Json::array({entry})); });
+}
+
+Status create_host(const ApiCaller& api, const HostArguments& arguments) {
+  Json body = arguments.describe_nvme_identity();
+  body["name"] = arguments.name;
+  return request_host_file(api, arguments, {.method = "POST", .path = "/v1/hosts", .body = body});
+}
+
+Status rotate_credential(const ApiCaller& api, const HostArguments& arguments) {
+  return request_host_file(api, arguments,
+                           {.method = "POST", .path = arguments.get_path("/credential")});
+}
+
+Status export_host(const ApiCaller& api, const HostArguments& arguments) {
+  return request_host_file(api, arguments, {.path = arguments.get_path()});
+}
+
+Status set_host_nqn(const ApiCaller& api, const HostArguments& arguments) {
+  return check_response(
+      api.send_request("PATCH", arguments.get_path(), arguments.describe_nvme_identity()));
+}
+
+Status delete_host(const ApiCaller& api, const HostArguments& arguments) {
+  return check_response(api.send_request("DELETE", arguments.get_path()));
+}
+
+Status list_hosts(const ApiCaller& api, const HostArguments& arguments) {
+  return print_response(api.send_request("GET", "/v1/hosts"), arguments.is_json,
+                        [](const Json& listing) { print_host_table(listing.at("hosts")); });
+}
+
+}  // namespace
+
+void add_host_commands(Command& root) {
+  Command host = root.add_subcommand("host", "Register the hosts that may use volumes");
+  const auto arguments = std::make_shared<HostArguments>();
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               auto action) {
+    return add_api_command(host, name, description,
+                           [=](const ApiCaller& api) { return action(api, *arguments); });
+  };
+  const Command create =
+      add_command("create", "Register a host and write its host file", create_host);
+  Command list = add_command("list", "List the registered hosts", list_hosts);
+  const Command rotate = add_command(
+      "rotate", "Revoke a host's credential and write a new host file", rotate_credential);
+  const Command rewrite =
+      add_command("export", "Write a host file again, with the current addresses", export_host);
+  const Command set_nqn =
+      add_command("set-nqn", "Replace the NVMe identity of a host", set_host_nqn);
+  const Command remove =
+      add_command("delete", "Revoke a host and remove its mappings", delete_host);
+
+  for (Command command : {create, rotate, rewrite, set_nqn, remove}) {
+    command.add_option("NAME", arguments->name, "Host name").set_required();
+  }
+  for (Command command : {create, rotate, rewrite}) {
+    command.add_option("--output", arguments->output_path,
+                       "Path of the host file (default: NAME.toml)");
+    command.add_json_flag(arguments->is_json);
+  }
+  for (Command command : {create, set_nqn}) {
+    command.add_option("--nqn", arguments->nqn, "The host's /etc/nvme/hostnqn, for NVMe/TCP");
+    command.add_flag("--allow-nqn-alone", arguments->allows_nqn_alone,
+                     "Accept that NQN without DH-HMAC-CHAP, although any machine can claim it");
+  }
+  list.add_json_flag(arguments->is_json);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,84 @@
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands/commands.h"
+#include "cli/output.h"
+#include "config/topology.h"
+#include "frontend/nvme/identifiers.h"
+#include "host/client/cluster_client.h"
+#include "runtime/linux/socket.h"
+
+namespace pairstore {
+namespace {
+
+struct NvmeArguments {
+  std::string volume_name;
+  bool is_json = false;
+};
+
+// nvme-cli takes only IP addresses.
+std::vector<std::string> list_addresses(const PoolLocator& pool) {
+  std::vector<std::string> addresses;
+  for (const Address& address : nvme::list_target_addresses(pool)) {
+    addresses.push_back(resolve_host_name(address).value_or(address).to_string());
+  }
+  return addresses;
+}
+
+Status print_subsystems(const ClusterConfig& config, bool is_json) {
+  Json subsystems = Json::array();
+  Table table{{"POOL", "ADDRESSES", "NQN"}};
+  for (const PoolLocator& pool : list_pools(config)) {
+    const std::string& name = pool.get_pool().name;
+    const std::vector<std::string> addresses = list_addresses(pool);
+    const std::string nqn = nvme::get_subsystem_nqn(pool);
+    if (addresses.empty()) continue;
+    subsystems.push_back({{"pool", name}, {"addresses", addresses}, {"nqn", nqn}});
+    table.push_back({name, fmt::format("{}", fmt::join(addresses, " ")), nqn});
+  }
+  if (subsystems.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no controller is an NVMe target; set nvme_address in the cluster file");
+  }
+  is_json ? print_json({{"subsystems", subsystems}}) : print_table(table);
+  return {};
+}
+
+Task<Status> print_namespace(std::shared_ptr<NvmeArguments> arguments, Runtime& runtime,
+                             const ClusterConfig& config) {
+  ClusterClient client(runtime, config, {});
+  const Result<VolumeDescription> volume = co_await client.find_volume(arguments->volume_name);
+  if (!volume) co_return forward_error(volume);
+  const std::string uuid = nvme::format_uuid(nvme::get_namespace_uuid(volume->pool, volume->id));
+  const std::string path = "/dev/disk/by-id/nvme-uuid." + uuid;
+  if (arguments->is_json) {
+    print_json({{"path", path},
+                {"uuid", uuid},
+                {"nqn", nvme::get_subsystem_nqn(volume->pool)},
+                {"nsid", volume->id}});
+  } else {
+    fmt::print("{}\n", path);
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+void add_nvme_commands(Command& root) {
+  const auto arguments = std::make_shared<NvmeArguments>();
+  Command group = root.add_subcommand("nvme", "Show how NVMe/TCP hosts reach volumes");
+
+  Command list = group.add_subcommand("list", "List each pool's addresses and subsystem NQN");
+  list.add_json_flag(arguments->is_json);
+  list.set_cluster_action([arguments](const ClusterConfig& config) {
+    return print_subsystems(config, arguments->is_json);
+  });
+
+  Command device = group.add_subcommand("device", "Print a volume's device path on NVMe hosts");
+  device.add_option("VOLUME", arguments->volume_name, "Volume name").set_required();
+  device.add_json_flag(arguments->is_json);
+  device.set_cluster_task(std::bind_front(print_namespace, arguments));
+}
+
+}  // namespace pairstore

@@ -1,0 +1,77 @@
+#include "cli/commands/api_command.h"
+#include "cli/commands/commands.h"
+#include "cli/output.h"
+#include "manager/admin/rolling_restart.h"
+
+namespace pairstore {
+namespace {
+
+struct PairArguments {
+  std::string name;
+  MoveOptions move_options{.report_progress = print_notice};
+  bool is_json = false;
+};
+
+using SharedPairArguments = std::shared_ptr<PairArguments>;
+
+void print_pair_table(const Json& listing) {
+  Table table{{"PAIR", "STATE", "VOLUMES"}};
+  for (const Json& pair : listing.at("pairs")) {
+    table.push_back({pair["name"], pair["state"], pair["volume_count"].dump()});
+  }
+  print_table(table);
+}
+
+Status request_pair_table(const SharedPairArguments& arguments, const char* method,
+                          const char* path, const ApiCaller& api) {
+  return print_response(api.send_request(method, path), arguments->is_json, print_pair_table);
+}
+
+Status change_pair(const SharedPairArguments& arguments, const char* method, const ApiCaller& api) {
+  return check_response(api.send_request(method, make_resource_path("pairs", arguments->name)));
+}
+
+Task<Status> run_rolling_restart(SharedPairArguments arguments, Runtime& runtime,
+                                 const ClusterConfig& config) {
+  const auto first_pools =
+      find_pair_pools(config, arguments->name.empty() ? config.pairs[0].name : arguments->name);
+  if (!first_pools) co_return forward_error(first_pools);
+  std::vector<std::vector<PoolLocator>> pairs;
+  for (const PairConfig& pair : std::span(config.pairs).subspan(first_pools->front().pair_index)) {
+    pairs.push_back(*find_pair_pools(config, pair.name));
+  }
+  const Task<Status> restart = restart_pairs(runtime, pairs, arguments->move_options);
+  co_return co_await restart;
+}
+
+}  // namespace
+
+void add_pair_commands(Command& root) {
+  const auto arguments = std::make_shared<PairArguments>();
+  Command pair = root.add_subcommand("pair", "Add, drain and remove controller pairs");
+  add_api_command(pair, "list", "List the pairs of the cluster file and their states",
+                  std::bind_front(request_pair_table, arguments, "GET", "/v1/pairs"))
+      .add_json_flag(arguments->is_json);
+  for (Command command : {
+           add_api_command(pair, "add", "Start placing volumes on a running pair",
+                           std::bind_front(change_pair, arguments, "PUT")),
+           add_api_command(pair, "remove", "Stop using a drained pair",
+                           std::bind_front(change_pair, arguments, "DELETE")),
+       }) {
+    command.add_option("PAIR", arguments->name, "Name in the cluster file").set_required();
+  }
+
+  Command catalog = root.add_subcommand("catalog", "Maintain the volume catalog in etcd");
+  add_api_command(catalog, "rebuild", "Correct the catalog from the contents of the pools",
+                  std::bind_front(request_pair_table, arguments, "POST", "/v1/catalog/rebuild"))
+      .add_json_flag(arguments->is_json);
+
+  Command restart = root.add_subcommand("rolling-restart",
+                                        "Take over, restart and give back each controller in turn");
+  restart.add_option("--from", arguments->name, "Skip the pairs before this one");
+  restart.add_duration_option("--timeout", arguments->move_options.timeout,
+                              "How long to wait for each restart and resync");
+  restart.set_cluster_task(std::bind_front(run_rolling_restart, arguments));
+}
+
+}  // namespace pairstore

@@ -1,0 +1,181 @@
+#include <absl/time/clock.h>
+#include <unistd.h>
+
+#include <map>
+
+#include "cli/commands/commands.h"
+#include "cli/output.h"
+#include "config/units.h"
+#include "manager/admin/status_report.h"
+#include "runtime/condition.h"
+
+namespace pairstore {
+namespace {
+
+struct StatusArguments {
+  Duration timeout = kDefaultStatusTimeout;
+  Duration interval = std::chrono::seconds(1);
+  bool is_watching = false;
+  bool is_json = false;
+};
+
+std::string format_usage(uint64_t used_bytes, uint64_t total_bytes) {
+  return format_rounded_size(used_bytes) + "/" + format_rounded_size(total_bytes);
+}
+
+void append_pool_notes(const Json& pool, Table& notes) {
+  const auto get_text = [&pool](const char* key) { return pool[key].get<std::string>(); };
+  const auto add_note = [&](const std::string& text) { notes.push_back({get_text("name"), text}); };
+  if (pool["state"] == "offline") {
+    add_note("Offline: " + get_text("reason"));
+    return;
+  }
+  if (pool["owner_unreachable"].get<bool>()) {
+    add_note("The owner is running, but does not answer this machine, so usage is unknown");
+  }
+  if (!get_text("checkpoint_obstacle").empty()) {
+    add_note("Checkpoints fail, so writes wait once the journal is full: " +
+             get_text("checkpoint_obstacle"));
+  }
+  if (!pool["takeover_possible"].get<bool>()) {
+    add_note("Takeover is not possible: " + get_text("takeover_obstacle"));
+  } else if (!get_text("handover_veto").empty()) {
+    add_note("Planned takeover and giveback are vetoed: " + get_text("handover_veto"));
+  }
+  if (pool["current_owner"] != pool["home_owner"]) {
+    add_note(pool["giveback_manual"].get<bool>()
+                 ? "Taken over: waiting for `pairstore giveback " + get_text("home_owner") + "`"
+                 : "Taken over: waiting for automatic giveback");
+  }
+  if (pool["nearly_full"].get<bool>()) {
+    add_note(fmt::format(
+        "Over {}% used: writes fail when it is full; trim or delete volumes or snapshots",
+        kNearlyFullPercent));
+  }
+  if (pool["unprotected_bytes"] != 0) {
+    add_note(format_rounded_size(pool["unprotected_bytes"]) +
+             " of data has no parity, and would be lost with one more disk");
+  }
+  if (pool["degraded_bytes"] != 0) {
+    add_note(format_rounded_size(pool["degraded_bytes"]) +
+             " of data has reduced redundancy; see `pairstore disk list`");
+  }
+  for (const auto& [key, label] :
+       {std::pair("rebuild", "Rebuilding: "), {"scrub", "Scrubbing: "}}) {
+    if (pool[key].is_null()) continue;
+    add_note(label + format_usage(pool[key]["completed_bytes"], pool[key]["total_bytes"]));
+  }
+  if (pool["lost_row_count"] != 0) {
+    add_note("The last scrub could not repair " + pool["lost_row_count"].dump() +
+             " rows; `pairstore check` lists the blocks that are lost");
+  }
+}
+
+// The notes come last, so they stay visible when the tables of a large cluster scroll away.
+void append_node_notes(const Json& report, Table& notes) {
+  std::map<Json, Json> link_states;  // Of the running controllers, by name.
+  for (const Json& node : report["controllers"]) {
+    if (node["watchdog"] == "down") {
+      notes.push_back({node["name"], "Its watchdog is silent, so a crash would be detected late"});
+    }
+    if (node["state"] != "up") continue;
+    link_states[node["name"]] = node["link"];
+    const auto partner = link_states.find(node["partner"]);
+    if (partner != link_states.end() && (node["link"] == "down" || partner->second == "down")) {
+      notes.push_back({node["pair"], "The pair link is down"});
+    }
+  }
+  for (const Json& node : report["shelves"]) {
+    if (node["state"] == "down") notes.push_back({node["name"], "The shelf is down"});
+  }
+}
+
+void print_report(const Json& report) {
+  Table nodes{{"NODE", "STATE", "PARTNER", "LINK", "WATCHDOG"}};
+  for (const Json& node : report["controllers"]) {
+    nodes.push_back({node["name"], node["state"], node["partner"], node["link"], node["watchdog"]});
+  }
+  for (const Json& node : report["shelves"]) nodes.push_back({node["name"], node["state"]});
+  Table pools{{"POOL", "STATE", "HOME", "OWNER", "EPOCH", "MIRROR", "TAKEOVER", "JOURNAL", "USED"}};
+  Table notes;
+  append_node_notes(report, notes);
+  for (const Json& pool : report["pools"]) {
+    const bool has_usage = pool["state"] == "online" && !pool["owner_unreachable"].get<bool>();
+    const bool has_record = pool["epoch"] != 0;
+    pools.push_back(
+        {pool["name"], pool["state"], pool["home_owner"],
+         has_record ? pool["current_owner"] : "unknown", has_record ? pool["epoch"].dump() : "-",
+         has_record ? pool["mirror_state"] : "unknown",
+         pool["takeover_possible"].get<bool>() ? "possible" : "impossible",
+         has_usage ? format_usage(pool["journal_used_bytes"], pool["journal_size_bytes"]) : "-",
+         has_usage ? format_usage(pool["used_bytes"], pool["capacity_bytes"]) : "-"});
+    append_pool_notes(pool, notes);
+  }
+  for (const Json& pair : report["pairs"]) {
+    if (pair["can_carry_takeover"].get<bool>()) continue;
+    notes.push_back({pair["name"], fmt::format("Could not carry a takeover: the load is {:.0f}% of "
+                                               "one controller's capacity; move volumes away",
+                                               100 * pair["survivor_load"].get<double>())});
+  }
+  print_table(nodes);
+  fmt::print("\n");
+  print_table(pools);
+  if (!notes.empty()) fmt::print("\n");
+  print_table(notes);
+}
+
+// A controller that refuses the secret is running, so reporting it as down would mislead.
+Status check_authentication(const std::vector<PoolView>& views) {
+  Status refusal;
+  for (const PoolView& view : views) {
+    for (const Result<proto::PoolStatus>& reply : view.replies) {
+      if (reply) return {};
+      if (reply.error().code == ErrorCode::kPermissionDenied) refusal = forward_error(reply);
+    }
+  }
+  return refusal;
+}
+
+void print_status(const Json& report, const StatusArguments& arguments) {
+  if (arguments.is_json && arguments.is_watching) {
+    fmt::print("{}\n", format_json(report));
+  } else if (arguments.is_json) {
+    print_json(report);
+  } else {
+    if (arguments.is_watching) {
+      constexpr const char* kClearScreen = "\x1b[H\x1b[J";
+      fmt::print("{}{}\n\n", isatty(STDOUT_FILENO) != 0 ? kClearScreen : "\n",
+                 absl::FormatTime(absl::RFC3339_sec, absl::Now(), absl::LocalTimeZone()));
+    }
+    print_report(report);
+  }
+}
+
+Task<Status> run_status(std::shared_ptr<StatusArguments> arguments, Runtime& runtime,
+                        const ClusterConfig& config) {
+  while (true) {
+    const auto views = co_await fetch_pool_views(runtime, config, arguments->timeout);
+    if (Status accepted = check_authentication(views); !accepted) co_return accepted;
+    print_status(describe_cluster(config, views), *arguments);
+    if (Status flushed = flush_output(); !flushed || !arguments->is_watching) co_return flushed;
+    co_await sleep_for(runtime, arguments->interval);
+  }
+}
+
+}  // namespace
+
+void add_status_command(Command& root) {
+  Command command =
+      root.add_subcommand("status", "Show who owns each pool and whether takeover is possible");
+  const auto arguments = std::make_shared<StatusArguments>();
+  command.add_duration_option("--timeout", arguments->timeout,
+                              "Silence after which a controller is reported as down");
+  command.add_flag("--watch", arguments->is_watching,
+                   "Repeat until interrupted; with --json, one object per line");
+  command.add_duration_option("--interval", arguments->interval,
+                              "Pause between reports of --watch");
+  command.add_json_flag(arguments->is_json);
+  command.set_cluster_task(std::bind_front(run_status, arguments));
+}
+
+}  // namespace pairstore

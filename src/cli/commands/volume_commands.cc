@@ -1,0 +1,177 @@
+#include <fmt/format.h>
+
+#include "cli/commands/api_command.h"
+#include "cli/commands/commands.h"
+#include "cli/output.h"
+#include "config/units.h"
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+namespace {
+
+struct VolumeArguments {
+  std::string name;
+  uint64_t size_bytes = 0;
+  std::string controller_name;
+  std::string beside_name;
+  std::string source_name;
+  std::optional<uint64_t> iops;
+  std::optional<uint64_t> bytes_per_second;
+  std::optional<uint64_t> weight;
+  bool is_shared = false;
+  bool is_forced = false;
+  bool is_json = false;
+
+  [[nodiscard]] std::string get_path(std::string_view suffix = "") const {
+    return make_resource_path("volumes", name, suffix);
+  }
+};
+
+std::string format_limits(const Json& limits) {
+  std::vector<std::string> parts;
+  if (const uint64_t iops = limits["iops"]) parts.push_back(fmt::format("{} IOPS", iops));
+  if (const uint64_t rate = limits["bytes_per_second"]) parts.push_back(format_size(rate) + "/s");
+  if (limits["weight"] != kDefaultVolumeWeight)
+    parts.push_back("weight " + limits["weight"].dump());
+  return parts.empty() ? "-" : fmt::to_string(fmt::join(parts, ", "));
+}
+
+std::string format_hosts(const Json& volume) {
+  std::vector<std::string> parts;
+  for (const Json& host : volume["hosts"]) {
+    parts.push_back(host["name"].get<std::string>() + (host["read_only"].get<bool>() ? ":ro" : ""));
+  }
+  return parts.empty() ? "-" : fmt::to_string(fmt::join(parts, ","));
+}
+
+std::string format_writer(const Json& volume) {
+  if (volume["shared"].get<bool>()) return "(shared)";
+  const std::string writer = volume["writer"];
+  return writer.empty() ? "-" : writer;
+}
+
+void print_volume_table(const Json& volumes) {
+  Table table{{"VOLUME", "SIZE", "USED", "POOL", "HOME OWNER", "HOSTS", "WRITER", "LIMITS"}};
+  for (const Json& volume : volumes) {
+    table.push_back({volume["name"], format_rounded_size(volume["size_bytes"]),
+                     format_rounded_size(volume["used_bytes"]), volume["pool"],
+                     volume["home_owner"], format_hosts(volume), format_writer(volume),
+                     format_limits(volume["limits"])});
+  }
+  print_table(table);
+}
+
+Status print_volume(const Result<Json>& response, const VolumeArguments& arguments) {
+  return print_response(response, arguments.is_json,
+                        [](const Json& volume) { print_volume_table(Json::array({volume})); });
+}
+
+Status create_volume(const ApiCaller& api, const VolumeArguments& arguments) {
+  Json body{{"name", arguments.name}, {"size_bytes", arguments.size_bytes}};
+  if (!arguments.controller_name.empty()) body["controller"] = arguments.controller_name;
+  if (arguments.is_shared) body["shared"] = true;
+  if (!arguments.beside_name.empty()) body["beside"] = arguments.beside_name;
+  return print_volume(api.send_request("POST", "/v1/volumes", body), arguments);
+}
+
+Status clone_volume(const ApiCaller& api, const VolumeArguments& arguments) {
+  const std::string path = make_resource_path("volumes", arguments.source_name, "/clones");
+  return print_volume(api.send_request("POST", path, {{"name", arguments.name}}), arguments);
+}
+
+Status show_volume(const ApiCaller& api, const VolumeArguments& arguments) {
+  return print_volume(api.send_request("GET", arguments.get_path()), arguments);
+}
+
+Status resize_volume(const ApiCaller& api, const VolumeArguments& arguments) {
+  const Json body{{"size_bytes", arguments.size_bytes}};
+  return print_volume(api.send_request("PUT", arguments.get_path("/size"), body), arguments);
+}
+
+Status limit_volume(const ApiCaller& api, const VolumeArguments& arguments) {
+  Json body = Json::object();
+  if (arguments.iops) body["iops"] = *arguments.iops;
+  if (arguments.bytes_per_second) body["bytes_per_second"] = *arguments.bytes_per_second;
+  if (arguments.weight) body["weight"] = *arguments.weight;
+  return print_volume(api.send_request("PATCH", arguments.get_path("/limits"), body), arguments);
+}
+
+Status delete_volume(const ApiCaller& api, const VolumeArguments& arguments) {
+  const Result<Json> response =
+      api.send_request("DELETE", arguments.get_path(), {{"force", arguments.is_forced}});
+  if (!response) return forward_error(response);
+  const std::vector<std::string> snapshot_names = response->at("remaining_snapshots");
+  if (!snapshot_names.empty()) {
+    print_notice(fmt::format(
+        "these snapshots remain and keep their data until `pairstore snapshot delete`: {}",
+        fmt::join(snapshot_names, ", ")));
+  }
+  return {};
+}
+
+Status list_volumes(const ApiCaller& api, const VolumeArguments& arguments) {
+  return print_response(api.send_request("GET", "/v1/volumes"), arguments.is_json,
+                        [](const Json& listing) { print_volume_table(listing.at("volumes")); });
+}
+
+void add_limit_options(Command& command, VolumeArguments& arguments) {
+  const auto add_limit = [&command](const std::string& name, const std::string& value_name,
+                                    std::optional<uint64_t>& limit,
+                                    Result<uint64_t> (*parse_value)(std::string_view),
+                                    const std::string& description) {
+    const auto assign_limit = [&limit, parse_value](const std::string& text) -> Status {
+      const Result<uint64_t> value = text == "0" ? 0 : parse_value(text);
+      if (!value) return forward_error(value);
+      limit = *value;
+      return {};
+    };
+    command.add_repeated_option(name, value_name, assign_limit, description);
+  };
+  add_limit("--iops", "N", arguments.iops, parse_count, "Requests per second; 0 is no limit");
+  add_limit("--bandwidth", "SIZE", arguments.bytes_per_second, parse_size,
+            "Bytes per second, such as 100M; 0 is no limit");
+  add_limit("--weight", "N", arguments.weight, parse_count,
+            fmt::format("Share of the writes while the journal is full: 1 to {}, initially {}",
+                        kMaxVolumeWeight, kDefaultVolumeWeight));
+}
+
+}  // namespace
+
+void add_volume_commands(Command& root) {
+  Command volume = root.add_subcommand("volume", "Manage thin-provisioned volumes");
+  const auto arguments = std::make_shared<VolumeArguments>();
+  const auto add_command = [&](const std::string& name, const std::string& description,
+                               auto action) {
+    return add_api_command(volume, name, description,
+                           [=](const ApiCaller& api) { return action(api, *arguments); });
+  };
+  Command create = add_command("create", "Create a volume", create_volume);
+  Command clone =
+      add_command("clone", "Create a volume from a snapshot, without copying", clone_volume);
+  const Command list = add_command("list", "List all volumes", list_volumes);
+  const Command show = add_command("show", "Show one volume", show_volume);
+  const Command resize = add_command("resize", "Grow a volume", resize_volume);
+  Command limit = add_command("limit", "Change the given limits of a volume", limit_volume);
+  Command remove = add_command("delete", "Delete a volume and its data", delete_volume);
+
+  for (Command command : {create, clone, show, resize, limit, remove}) {
+    command.add_option("NAME", arguments->name, "Volume name").set_required();
+  }
+  for (Command command : {create, resize}) {
+    command.add_size_option("--size", arguments->size_bytes, "Size, such as 256M").set_required();
+  }
+  for (Command command : {create, clone, list, show, resize, limit})
+    command.add_json_flag(arguments->is_json);
+  create.add_option("--controller", arguments->controller_name,
+                    "Home owner (default: chosen by capacity and load)");
+  create.add_option("--beside", arguments->beside_name,
+                    "Use this volume's pool, so that one snapshot can cover both");
+  create.add_flag("--shared", arguments->is_shared, "Let several hosts write at the same time");
+  remove.add_flag("--force", arguments->is_forced, "Delete it even if a host is writing it");
+  add_mapping_commands(volume);
+  clone.add_option("--from", arguments->source_name, "VOLUME@SNAPSHOT, or a volume as it is now")
+      .set_required();
+  add_limit_options(limit, *arguments);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,167 @@
+#include "cli/deployment/config_generator.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <map>
+
+#include "config/config_file.h"
+#include "config/settings_table.h"
+#include "config/tls_config.h"
+#include "config/topology.h"
+#include "config/units.h"
+#include "config/validation.h"
+
+namespace pairstore {
+namespace {
+
+// Journals are allocated and mapped in full, so the default size shrinks to keep this total.
+constexpr uint64_t kDefaultJournalBudget = 8 * kGiB;
+
+constexpr const char* kLoopbackHost = "127.0.0.1";
+
+PairConfig create_pair(const std::filesystem::path& directory, size_t pair_index,
+                       const GeneratorOptions& options) {
+  PairConfig pair{.name = fmt::format("pair{}", pair_index),
+                  .journal_size_bytes = options.journal_size_bytes.value_or(kDefaultJournalSize)};
+  const auto get_address = [&](size_t node_index) {
+    return Address{options.pair_machines.empty() ? kLoopbackHost
+                                                 : options.pair_machines[pair_index][node_index]};
+  };
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    const std::string name = pair.name + (index == 0 ? "-a" : "-b");
+    pair.controllers[index] = {
+        .name = name, .address = get_address(index), .directory = directory / name};
+    for (size_t number = 0; number < options.pools_per_controller.value_or(1); ++number) {
+      PoolConfig pool{.name = fmt::format("{}-pool{}", name, number),
+                      .home_owner_index = index,
+                      .capacity_bytes = options.pool_size_bytes.value_or(kDefaultPoolSize)};
+      pool.data_disk_size_bytes =
+          get_default_data_disk_size(pool.capacity_bytes, pool.data_disks_per_shelf);
+      pair.pools.push_back(pool);
+    }
+  }
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    const std::string name = fmt::format("{}-shelf{}", pair.name, index);
+    pair.shelves[index] = {.name = name,
+                           .address = get_address(kControllerCount + index),
+                           .directory = directory / name};
+  }
+  return pair;
+}
+
+Status assign_ports(ClusterConfig& config, uint64_t base_port) {
+  std::map<std::string, uint64_t> port_counts;  // By host.
+  const auto allocate_ports = [&](const auto& node, size_t port_count) {
+    uint64_t& used_count = port_counts[node.address.host];
+    const uint64_t port = base_port + std::exchange(used_count, used_count + port_count);
+    return Address{node.address.host, static_cast<uint16_t>(port)};
+  };
+  for (PairConfig& pair : config.pairs) {
+    const size_t pool_count = pair.pools.size();
+    for (ControllerConfig& controller : pair.controllers) {
+      controller.address = allocate_ports(controller, pool_count);
+      controller.link_address = allocate_ports(controller, pool_count);
+    }
+    for (ShelfConfig& shelf : pair.shelves) shelf.address = allocate_ports(shelf, pool_count);
+    for (auto& node : pair.controllers) node.nvme_address = allocate_ports(node, pool_count);
+    for (ControllerConfig& controller : pair.controllers) {
+      controller.metrics_address = Address{kLoopbackHost, allocate_ports(controller, 1).port};
+      controller.watchdog_metrics_address =
+          Address{kLoopbackHost, allocate_ports(controller, 1).port};
+    }
+    for (ShelfConfig& shelf : pair.shelves) {
+      shelf.metrics_address = Address{kLoopbackHost, allocate_ports(shelf, 1).port};
+    }
+    if (&pair != &config.pairs.front()) continue;
+    // These follow the first pair, so that adding a pair changes no other node's port.
+    for (ManagerConfig& manager : config.managers) {
+      manager.address = allocate_ports(manager, 1);
+      manager.metrics_address = Address{kLoopbackHost, allocate_ports(manager, 1).port};
+    }
+    for (EtcdMemberConfig& member : config.etcd_members) member.address = allocate_ports(member, 2);
+  }
+  uint64_t next_port = base_port;
+  for (const auto& [host, count] : port_counts) next_port = std::max(next_port, base_port + count);
+  if (next_port - 1 <= UINT16_MAX) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the cluster needs ports {} to {}, which exceeds 65535; use a lower --base-port", base_port,
+      next_port - 1);
+}
+
+Status check_geometry(const ClusterConfig& config, const GeneratorOptions& options) {
+  const PairConfig& pair = config.pairs.front();
+  using Dimension = std::tuple<std::string_view, std::optional<uint64_t>, uint64_t>;
+  for (const auto& [option, requested, current] :
+       {Dimension("--pairs", options.pair_count, config.pairs.size()),
+        Dimension("--pools-per-controller", options.pools_per_controller,
+                  pair.pools.size() / kControllerCount),
+        Dimension("--pool-size", options.pool_size_bytes, pair.pools.front().capacity_bytes),
+        Dimension("--journal-size", options.journal_size_bytes, pair.journal_size_bytes)}) {
+    if (!requested || *requested == current) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot change {} of an existing cluster from {} to {}; omit the option or "
+                      "use a new directory",
+                      option, format_size(current), format_size(*requested));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<ClusterConfig> generate_cluster_config(const std::filesystem::path& directory,
+                                              GeneratorOptions options) {
+  ClusterConfig config{.key_file = std::filesystem::path(directory) / kDefaultKeyFileName};
+  const uint64_t journal_count =
+      options.pair_machines.empty() ? options.pair_count.value_or(1) * kControllerCount : 1;
+  const std::filesystem::path data_directory = directory / options.data_directory;
+  options.journal_size_bytes = options.journal_size_bytes.value_or(
+      std::min(kDefaultJournalSize, std::bit_floor(kDefaultJournalBudget / journal_count)));
+  config.certificate_directory =
+      std::filesystem::path(directory) / kDefaultCertificateDirectoryName;
+  for (size_t index = 0; index < options.pair_count.value_or(1); ++index) {
+    config.pairs.push_back(create_pair(data_directory, index, options));
+  }
+  config.path = directory / kClusterFileName;
+  for (const std::string& machine : options.manager_machines) {
+    const std::string suffix =
+        options.manager_machines.size() == 1 ? "" : std::to_string(config.managers.size());
+    config.managers.push_back({.name = "manager" + suffix,
+                               .address = {machine},
+                               .directory = data_directory / ("manager" + suffix)});
+    config.etcd_members.push_back({.name = "etcd" + suffix,
+                                   .address = {machine},
+                                   .directory = data_directory / ("etcd" + suffix)});
+  }
+  options.base_port = options.base_port.value_or(kDefaultBasePort);
+  return update_cluster_config(std::move(config), options);
+}
+
+Result<ClusterConfig> append_pair(const std::filesystem::path& directory, ClusterConfig config) {
+  const PairConfig& model = config.pairs.front();
+  const GeneratorOptions options{.pools_per_controller = model.pools.size() / kControllerCount,
+                                 .pool_size_bytes = model.pools.front().capacity_bytes,
+                                 .journal_size_bytes = model.journal_size_bytes,
+                                 .base_port = model.controllers.front().address.port};
+  ClusterConfig extended = config;
+  extended.pairs.push_back(create_pair(directory, config.pairs.size(), options));
+  Status status = assign_ports(extended, *options.base_port);
+  config.pairs.push_back(extended.pairs.back());
+  if (status) status = validate_cluster_config(config);
+  if (!status) return forward_error(status);
+  return config;
+}
+
+Result<ClusterConfig> update_cluster_config(ClusterConfig config, const GeneratorOptions& options) {
+  Status status = check_geometry(config, options);
+  if (status && options.base_port) status = assign_ports(config, *options.base_port);
+  for (const std::string& assignment : options.assignments) {
+    if (status) status = apply_assignment(config.settings, assignment);
+  }
+  if (status) status = validate_cluster_config(config);
+  if (!status) return forward_error(status);
+  return config;
+}
+
+}  // namespace pairstore

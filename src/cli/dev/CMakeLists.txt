@@ -1,0 +1,1 @@
+pairstore_add_library(cli_dev pairstore_manager_admin pairstore_cli_deployment)

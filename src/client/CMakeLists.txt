@@ -1,1 +1,0 @@
-pairstore_add_library(client pairstore_protocol)

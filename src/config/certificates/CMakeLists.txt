@@ -1,0 +1,1 @@
+pairstore_add_library(config_certificates pairstore_config pairstore_runtime_tls)

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+
+namespace pairstore {
+
+struct DaemonOptions {
+  // A watchdog's name is its controller's name followed by "-watchdog". An unknown name is
+  // reported as ErrorCode::kNotFound.
+  std::string node_name;
+  // If not empty, the process ID is written to this path once the node is listening.
+  std::string pid_file;
+  // For a watchdog: a service manager restarts the controller whenever it exits.
+  bool is_controller_supervised = false;
+};
+
+}  // namespace pairstore

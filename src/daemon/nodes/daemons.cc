@@ -1,0 +1,244 @@
+#include "daemon/nodes/daemons.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "config/config_file.h"
+#include "config/topology.h"
+#include "controller/pool_node.h"
+#include "daemon/daemon_process.h"
+#include "daemon/nodes/cuttable_network.h"
+#include "daemon/nodes/process_monitor.h"
+#include "daemon/nodes/status_page.h"
+#include "runtime/linux/socket.h"
+#include "runtime/process/process_handle.h"
+#include "shelf/server/shelf_server.h"
+#include "telemetry/metrics/node_metrics.h"
+
+namespace pairstore {
+namespace {
+
+struct NodeLocation {
+  std::string name;
+  size_t pair_index;
+  size_t node_index;
+  size_t pool_count;
+  std::string directory;
+  Address metrics_address;
+};
+
+// Searches the member nodes of every pair for the node whose name followed by suffix is name.
+template <typename Nodes>
+Result<NodeLocation> locate_node(const ClusterConfig& cluster, Nodes PairConfig::* nodes,
+                                 const std::string& name, const std::string& suffix = "") {
+  std::vector<std::string> valid_names;
+  for (size_t pair_index = 0; pair_index < cluster.pairs.size(); ++pair_index) {
+    const PairConfig& pair = cluster.pairs[pair_index];
+    for (size_t node_index = 0; node_index < (pair.*nodes).size(); ++node_index) {
+      const auto& node = (pair.*nodes)[node_index];
+      if (valid_names.emplace_back(node.name + suffix) == name) {
+        return NodeLocation{name,           pair_index,
+                            node_index,     pair.pools.size(),
+                            node.directory, get_metrics_address(node)};
+      }
+    }
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "the cluster file has no node '{}' of this kind; use one of: {}", name,
+                    absl::StrJoin(valid_names, ", "));
+}
+
+// Returns a source for the event loop of each pool of node.
+std::vector<MetricSource> list_metric_sources(
+    DaemonProcess& process, const ClusterConfig& cluster, const NodeLocation& node,
+    const std::function<MetricSnapshot(const PoolLocator&)>& take_snapshot) {
+  std::vector<MetricSource> sources;
+  for (size_t index = 0; index < node.pool_count; ++index) {
+    const PoolLocator pool{&cluster, node.pair_index, index};
+    sources.push_back({&process.get_runtime(index), make_pool_labels(node.name, pool),
+                       std::bind_front(take_snapshot, pool)});
+  }
+  return sources;
+}
+
+struct ControllerLoop {
+  std::unique_ptr<CuttableNetwork> link_network;
+  std::unique_ptr<PoolNode> node;
+
+  Status start(Runtime& runtime, const PoolNodeOptions& options) {
+    link_network = std::make_unique<CuttableNetwork>(runtime);
+    auto started = start_pool_node(runtime, *link_network, options);
+    if (!started) return forward_error(started);
+    node = std::move(*started);
+    return {};
+  }
+
+  Status shut_down() { return node ? std::exchange(node, nullptr)->shut_down() : Status(); }
+};
+
+// The journal has its own lock because it may be a symbolic link that another directory shares.
+Status lock_controller_files(DaemonProcess& process, const std::string& directory) {
+  if (Status locked = process.hold_lock(lock_directory(directory)); !locked) return locked;
+  return process.hold_lock(lock_file(directory + "/journal"));
+}
+
+// Checks first that the process could start again. Each loop flushes its output before it stops.
+Status request_restart(const ClusterConfig& cluster, std::atomic<bool>& is_restart_requested) {
+  const Result<ProcessCommand> command = read_process_command(getpid());
+  if (!command) return forward_error(command);
+  if (access(command->executable.c_str(), X_OK) != 0) {
+    return make_errno_error("execute", command->executable);
+  }
+  if (const auto config = load_cluster_config(cluster.path); !config) return forward_error(config);
+  is_restart_requested = true;
+  kill(getpid(), SIGTERM);
+  return {};
+}
+
+// An NVMe discovery entry must hold an IP address.
+ClusterConfig resolve_nvme_addresses(ClusterConfig cluster, const NodeLocation& node) {
+  for (ControllerConfig& controller : cluster.pairs[node.pair_index].controllers) {
+    if (!controller.has_nvme_target()) continue;
+    const Result<Address> address = resolve_host_name(controller.nvme_address);
+    if (address) {
+      controller.nvme_address = *address;
+    } else {
+      Logger(node.name).log_error("NVMe discovery lacks the IP address of {} until a restart: {}",
+                                  controller.name, address.error().message);
+    }
+  }
+  return cluster;
+}
+
+Status serve_pools(ClusterConfig cluster, const DaemonOptions& options,
+                   std::atomic<bool>& is_restart_requested) {
+  const auto node = locate_node(cluster, &PairConfig::controllers, options.node_name);
+  if (!node) return forward_error(node);
+  const Result<std::string> master_key = load_master_key(cluster);
+  if (!master_key) return forward_error(master_key);
+  DaemonProcess process(options);
+  if (Status locked = lock_controller_files(process, node->directory); !locked) return locked;
+  if (Status opened = process.open_audit_log(node->directory); !opened) return opened;
+
+  cluster = resolve_nvme_addresses(std::move(cluster), *node);
+  std::vector<ControllerLoop> loops(node->pool_count);
+  const absl::Cleanup shut_down_after_startup_error = [&loops] {
+    for (ControllerLoop& loop : loops) std::ignore = loop.shut_down();
+  };
+  uint64_t incarnation = 0;
+  Status started = process.start_services(loops.size(), [&](UringRuntime& runtime, size_t index) {
+    while (incarnation == 0) incarnation = runtime.generate_random();
+    return loops[index].start(
+        runtime,
+        {.pool = {&cluster, node->pair_index, index},
+         .controller_index = node->node_index,
+         .incarnation = incarnation,
+         .master_key = *master_key,
+         .core_count = std::thread::hardware_concurrency(),
+         .get_busy_time = [&runtime] { return runtime.get_busy_time(); },
+         .get_unix_time = [] { return std::chrono::system_clock::now().time_since_epoch(); },
+         .request_restart = [&] { return request_restart(cluster, is_restart_requested); }});
+  });
+  if (!started) return started;
+
+  auto page = StatusPage::publish(node->directory, incarnation, loops.size());
+  if (!page) return forward_error(page);
+  for (size_t index = 0; index < loops.size(); ++index) {
+    process.get_runtime(index).set_progress_counter(&(*page)->get_progress_counter(index));
+  }
+  const auto apply_markers = [&loops](size_t index, const FaultMarkers& markers) {
+    loops[index].link_network->set_cut(markers.is_link_cut);
+  };
+  const auto shut_down = [&](size_t index) {
+    process.get_runtime(index).set_progress_counter(nullptr);
+    return loops[index].shut_down();
+  };
+  const auto take_snapshot = [&loops](const PoolLocator& pool) {
+    return std::bind_front(add_controller_metrics, pool, loops[pool.pool_index].node->get_status());
+  };
+  return process.run_until_stopped(
+      {.marker_directory = node->directory,
+       .apply_markers = apply_markers,
+       .on_stop = [&page] { (*page)->report_exit(); },
+       .shut_down = shut_down,
+       .metrics_address = node->metrics_address,
+       .metric_sources = list_metric_sources(process, cluster, *node, take_snapshot)});
+}
+
+}  // namespace
+
+Status run_controller(const ClusterConfig& cluster, const DaemonOptions& options) {
+  std::atomic<bool> is_restart_requested = false;
+  Status status = serve_pools(cluster, options, is_restart_requested);
+  if (!status || !is_restart_requested) return status;
+  Result<ProcessCommand> command = read_process_command(getpid());
+  return command ? replace_process(std::move(*command)) : forward_error(command);
+}
+
+Status run_shelf(const ClusterConfig& cluster, const DaemonOptions& options) {
+  const auto node = locate_node(cluster, &PairConfig::shelves, options.node_name);
+  if (!node) return forward_error(node);
+  DaemonProcess process(options);
+  if (Status locked = process.hold_lock(lock_directory(node->directory)); !locked) return locked;
+  if (Status opened = process.open_audit_log(node->directory); !opened) return opened;
+
+  std::vector<std::unique_ptr<ShelfServer>> servers(node->pool_count);
+  Status started =
+      process.start_services(servers.size(), [&](Runtime& runtime, size_t index) -> Status {
+        auto server =
+            start_shelf_server(runtime, {&cluster, node->pair_index, index}, node->node_index);
+        if (!server) return forward_error(server);
+        servers[index] = std::move(*server);
+        return {};
+      });
+  if (!started) return started;
+
+  const auto apply_markers = [&servers](size_t index, const FaultMarkers& markers) {
+    servers[index]->set_data_write_limit(
+        divide_rounding_up(markers.write_limit_bytes_per_second, servers.size()));
+  };
+  const auto take_snapshot = [&servers](const PoolLocator& pool) {
+    return std::bind_front(add_shelf_metrics, servers[pool.pool_index]->get_statistics());
+  };
+  return process.run_until_stopped(
+      {.marker_directory = node->directory,
+       .apply_markers = apply_markers,
+       .metrics_address = node->metrics_address,
+       .metric_sources = list_metric_sources(process, cluster, *node, take_snapshot)});
+}
+
+Status run_watchdog(const ClusterConfig& cluster, const DaemonOptions& options) {
+  const auto node = locate_node(cluster, &PairConfig::controllers, options.node_name, "-watchdog");
+  if (!node) return forward_error(node);
+  DaemonProcess process(options);
+  if (Status created = create_private_directory(node->directory); !created) return created;
+  Status locked = process.hold_lock(lock_file(node->directory + "/watchdog.lock"));
+  if (!locked) return locked;
+  std::ignore = std::signal(SIGCHLD, SIG_IGN);  // Reaps the controllers that a reset starts.
+
+  std::unique_ptr<ProcessMonitor> monitor;
+  std::unique_ptr<Watchdog> watchdog;
+  Status started = process.start_services(1, [&](UringRuntime& runtime, size_t /*index*/) {
+    monitor = std::make_unique<ProcessMonitor>(
+        node->directory, options.is_controller_supervised, process.get_logger(),
+        [&] { runtime.post([&watchdog] { watchdog->check_controller(); }); });
+    watchdog = start_watchdog(runtime, *monitor, {&cluster, node->pair_index, node->node_index});
+    return Status();
+  });
+  if (!started) return started;
+  const PairConfig& pair = cluster.pairs[node->pair_index];
+  const MetricSource source{.runtime = &process.get_runtime(0),
+                            .labels = {{"node", node->name}, {"pair", pair.name}},
+                            .take_snapshot = [&] {
+                              return std::bind_front(add_watchdog_metrics, watchdog->get_report());
+                            }};
+  return process.run_until_stopped(
+      {.metrics_address = get_watchdog_metrics_address(pair.controllers[node->node_index]),
+       .metric_sources = {source}});
+}
+
+}  // namespace pairstore

@@ -1,1 +1,0 @@
-pairstore_add_library(deployment pairstore_api pairstore_daemon)

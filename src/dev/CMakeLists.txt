@@ -1,1 +1,0 @@
-pairstore_add_library(dev pairstore_admin pairstore_deployment)

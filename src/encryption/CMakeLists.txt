@@ -1,1 +1,0 @@
-pairstore_add_library(encryption pairstore_io OpenSSL::Crypto PkgConfig::gcrypt)

@@ -1,0 +1,1 @@
+pairstore_add_library(frontend pairstore_pool)

@@ -1,0 +1,1 @@
+pairstore_add_library(frontend_native pairstore_frontend)

@@ -1,0 +1,43 @@
+#include "frontend/native/relay_service.h"
+
+#include "base/test_hooks.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = kMiB;
+
+}  // namespace
+
+RelayService::RelayService(Clock& clock, const Settings::Detection& settings)
+    : tick_timer_(clock, settings.heartbeat_interval, [this, &settings] {
+        for (Relay& relay : relays_) relay.silence.add_tick(settings.heartbeat_interval);
+        relays_.remove_if(
+            [&](const Relay& relay) { return relay.silence.has_exceeded(settings.host_timeout); });
+      }) {}
+
+void RelayService::add_relay(std::unique_ptr<Connection> host, std::unique_ptr<Connection> partner,
+                             ConnectionSlot slot) {
+  record_probe("relay.opened");
+  relays_.push_front(
+      {.host = std::move(host), .partner = std::move(partner), .slot = std::move(slot)});
+  const auto relay = relays_.begin();
+  forward_frames(relay, *relay->host, *relay->partner);
+  forward_frames(relay, *relay->partner, *relay->host);
+}
+
+void RelayService::forward_frames(std::list<Relay>::iterator relay, Connection& source,
+                                  Connection& destination) {
+  source.set_callbacks({
+      .on_frame =
+          [relay, &source, &destination](FrameType type, ByteSpan body) {
+            relay->silence.record_activity();
+            destination.send_frame(type, {body});
+            if (destination.get_queued_bytes() > kMaxQueuedBytes) source.set_reading_paused(true);
+          },
+      .on_close = [this, relay](const Error& /*error*/) { relays_.erase(relay); },
+      .on_drain = [&destination] { destination.set_reading_paused(false); },
+  });
+}
+
+}  // namespace pairstore

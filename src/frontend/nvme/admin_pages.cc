@@ -1,0 +1,178 @@
+#include "frontend/nvme/admin_pages.h"
+
+#include <ranges>
+
+#include "frontend/nvme/identifiers.h"
+#include "frontend/nvme/nvme_protocol.h"
+
+namespace pairstore::nvme {
+namespace {
+
+constexpr size_t kPageSize = 4096;
+constexpr size_t kIdsPerPage = kPageSize / sizeof(VolumeId);
+constexpr size_t kDiscoveryRecordSize = 1024;
+constexpr uint32_t kAnaGroupId = 1;
+
+// A structure that is mostly zeros. Callers name each field by its mnemonic in the specification.
+class Page {
+ public:
+  explicit Page(size_t size = kPageSize) : bytes_(size) {}
+
+  template <FixedLayout T>
+  void set_field(size_t offset, std::type_identity_t<T> value) {
+    copy_into(std::span(bytes_).subspan(offset), view_struct_bytes(value));
+  }
+  void set_text(size_t offset, size_t size, std::string text, char padding) {
+    text.resize(size, padding);
+    copy_into(std::span(bytes_).subspan(offset), view_as_bytes(text));
+  }
+  void set_ids(size_t offset, const auto& volume_ids) {
+    for (const VolumeId volume_id : volume_ids) {
+      set_field<VolumeId>(offset, volume_id);
+      offset += sizeof(VolumeId);
+    }
+  }
+  Bytes take_bytes() { return std::move(bytes_); }
+
+ private:
+  Bytes bytes_;
+};
+
+void set_io_controller_fields(Page& page) {
+  page.set_field<uint8_t>(76, 0b1011);  // CMIC: several ports and controllers, ANA.
+  page.set_field<uint32_t>(92, kNamespaceEvent.mask | kAnaEvent.mask);  // OAES
+  page.set_field<uint8_t>(260, 0b11);                                   // FRMW: one read-only slot.
+  page.set_field<uint8_t>(342, 10);                                     // ANATT, in seconds.
+  page.set_field<uint8_t>(343, 0b1000101);            // ANACAP: optimized, inaccessible, fixed ID.
+  page.set_field<uint32_t>(344, kAnaGroupId);         // ANAGRPMAX
+  page.set_field<uint32_t>(348, 1);                   // NANAGRPID
+  page.set_field<uint8_t>(512, 0x66);                 // SQES: 64 bytes.
+  page.set_field<uint8_t>(513, 0x44);                 // CQES: 16 bytes.
+  page.set_field<uint32_t>(516, kAllNamespaces - 1);  // NN: volume IDs are never reused.
+  page.set_field<uint16_t>(520, 0b1100);              // ONCS: Dataset Management, Write Zeroes.
+  page.set_field<uint32_t>(540, kMaxVolumeCount);     // MNAN
+  // AWUN and AWUPF: a write is one journal record.
+  page.set_field<uint16_t>(526, (kMaxTransferSize / kSectorSize) - 1);
+  page.set_field<uint16_t>(528, (kMaxTransferSize / kSectorSize) - 1);
+  page.set_field<uint32_t>(1792, (sizeof(Command) + kMaxInCapsuleDataSize) / 16);  // IOCCSZ
+  page.set_field<uint32_t>(1796, 1);                                               // IORCSZ
+  page.set_field<uint8_t>(1803, 1);                                                // MSDBD
+}
+
+Bytes encode_discovery_entry(const PoolLocator& pool, const Address& address, uint16_t port_id) {
+  Page entry(kDiscoveryRecordSize);
+  entry.set_field<uint8_t>(0, 3);                                        // TRTYPE: TCP.
+  entry.set_field<uint8_t>(1, address.host.contains(':') ? 2 : 1);       // ADRFAM: IPv6 or IPv4.
+  entry.set_field<uint8_t>(2, 2);                                        // SUBTYPE: NVM subsystem.
+  entry.set_field<uint16_t>(4, port_id);                                 // PORTID
+  entry.set_field<uint16_t>(6, kAnyControllerId);                        // CNTLID
+  entry.set_field<uint16_t>(8, kMaxQueueSize);                           // ASQSZ
+  entry.set_text(32, 32, std::to_string(address.port), ' ');             // TRSVCID
+  entry.set_text(256, sizeof(NqnField), get_subsystem_nqn(pool), '\0');  // SUBNQN
+  entry.set_text(512, 256, address.host, ' ');                           // TRADDR
+  return entry.take_bytes();
+}
+
+}  // namespace
+
+Bytes encode_controller(const PoolLocator& pool, uint16_t controller_id, bool is_discovery) {
+  const std::string nqn = is_discovery ? std::string(kDiscoveryNqn) : get_subsystem_nqn(pool);
+  Page page;
+  page.set_text(4, 20, format_uuid(get_namespace_uuid(pool, 0)), ' ');          // SN
+  page.set_text(24, 40, "pairstore", ' ');                                      // MN
+  page.set_text(64, 8, "1", ' ');                                               // FR
+  page.set_field<uint8_t>(77, std::countr_zero(kMaxTransferSize / kPageSize));  // MDTS
+  page.set_field<uint16_t>(78, controller_id);                                  // CNTLID
+  page.set_field<uint32_t>(80, kVersion);                                       // VER
+  page.set_field<uint32_t>(96, 1);                     // CTRATT: 128-bit host IDs.
+  page.set_field<uint8_t>(111, is_discovery ? 2 : 1);  // CNTRLTYPE
+  page.set_field<uint8_t>(261, 0b100);                 // LPA: log page offsets.
+  page.set_field<uint16_t>(320, 1);                    // KAS, in units of 100 ms.
+  page.set_field<uint16_t>(514, kMaxQueueSize);        // MAXCMD
+  page.set_field<uint32_t>(536, 0x300001);             // SGLS: offsets, transport data blocks.
+  page.set_text(768, sizeof(NqnField), nqn, '\0');     // SUBNQN
+  if (!is_discovery) set_io_controller_fields(page);
+  return page.take_bytes();
+}
+
+Bytes encode_command_set_limits() {
+  constexpr uint8_t kMaxRangeCount = UINT8_MAX;
+  Page page;
+  page.set_field<uint8_t>(1, 13);                                              // WZSL: 32 MiB.
+  page.set_field<uint8_t>(3, kMaxRangeCount);                                  // DMRL
+  page.set_field<uint32_t>(4, kMaxZeroSize / kSectorSize);                     // DMRSL
+  page.set_field<uint64_t>(8, kMaxRangeCount * (kMaxZeroSize / kSectorSize));  // DMSL
+  return page.take_bytes();
+}
+
+Bytes encode_namespace(const Namespace* volume) {
+  Page page;
+  if (volume == nullptr) return page.take_bytes();
+  for (const size_t offset : {0U, 8U, 16U}) {  // NSZE, NCAP, NUSE
+    page.set_field<uint64_t>(offset, volume->size_bytes / kSectorSize);
+  }
+  for (const size_t offset : {64U, 66U, 68U, 70U, 72U}) {  // NPWG, NPWA, NPDG, NPDA, NOWS
+    page.set_field<uint16_t>(offset, kSectorsPerBlock - 1);
+  }
+  page.set_field<uint8_t>(24, 0b10000);       // NSFEAT: the five fields above are valid.
+  page.set_field<uint8_t>(30, 1);             // NMIC: shared between controllers.
+  page.set_field<uint8_t>(33, 0b1001);        // DLFEAT: deallocated sectors read as zeros.
+  page.set_field<uint32_t>(92, kAnaGroupId);  // ANAGRPID
+  page.set_field<uint8_t>(99, volume->is_read_only ? 1 : 0);    // NSATTR
+  page.set_field<uint8_t>(130, std::countr_zero(kSectorSize));  // LBADS of format 0.
+  page.set_text(384, 256, volume->name, '\0');                  // Vendor specific.
+  return page.take_bytes();
+}
+
+Bytes encode_namespace_identifiers(const PoolLocator& pool, VolumeId volume_id) {
+  Page page;
+  page.set_field<uint8_t>(0, 3);                                 // NIDT: UUID.
+  page.set_field<uint8_t>(1, sizeof(Uuid));                      // NIDL
+  page.set_field<Uuid>(4, get_namespace_uuid(pool, volume_id));  // NID
+  return page.take_bytes();
+}
+
+Bytes encode_active_namespaces(const NamespaceMap& namespaces, VolumeId after_id) {
+  Page page;
+  page.set_ids(0, std::ranges::subrange(namespaces.upper_bound(after_id), namespaces.end()) |
+                      std::views::keys | std::views::take(kIdsPerPage));
+  return page.take_bytes();
+}
+
+Bytes encode_changed_namespaces(const std::set<VolumeId>& volume_ids) {
+  Page page;
+  page.set_ids(0, volume_ids.size() > kIdsPerPage ? std::set{kAllNamespaces} : volume_ids);
+  return page.take_bytes();
+}
+
+Bytes encode_ana_log(const NamespaceMap& namespaces, bool is_optimized, uint64_t change_count) {
+  constexpr size_t kIdsOffset = 48;
+  Page page(kIdsOffset + (namespaces.size() * sizeof(VolumeId)));
+  page.set_field<uint64_t>(0, change_count);
+  page.set_field<uint16_t>(8, 1);  // The number of groups.
+  page.set_field<uint32_t>(16, kAnaGroupId);
+  page.set_field<uint32_t>(20, static_cast<uint32_t>(namespaces.size()));
+  page.set_field<uint64_t>(24, change_count);
+  page.set_field<uint8_t>(32, is_optimized ? 1 : 3);  // Optimized or inaccessible.
+  page.set_ids(kIdsOffset, std::views::keys(namespaces));
+  return page.take_bytes();
+}
+
+Bytes encode_discovery_log(PoolLocator pool) {
+  const PairConfig& pair = pool.get_pair();
+  Bytes entries;
+  uint16_t entry_count = 0;
+  for (pool.pool_index = 0; pool.pool_index < pair.pools.size(); ++pool.pool_index) {
+    for (const Address& address : list_target_addresses(pool)) {
+      append_bytes(entries, encode_discovery_entry(pool, address, ++entry_count));
+    }
+  }
+  Page header(kDiscoveryRecordSize);
+  header.set_field<uint64_t>(0, 1);            // GENCTR
+  header.set_field<uint64_t>(8, entry_count);  // NUMREC
+  Bytes log = header.take_bytes();
+  append_bytes(log, entries);
+  return log;
+}
+
+}  // namespace pairstore::nvme

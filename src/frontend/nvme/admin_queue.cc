@@ -1,0 +1,188 @@
+#include "frontend/nvme/admin_queue.h"
+
+#include "frontend/nvme/admin_pages.h"
+
+namespace pairstore::nvme {
+namespace {
+
+// The NVM command set, a ready timeout of 7.5 s, contiguous queues, and the largest queue.
+constexpr uint64_t kCapabilities = 1ULL << 37U | 15U << 24U | 1U << 16U | (kMaxQueueSize - 1U);
+constexpr uint32_t kShutdownRequestMask = 3U << 14U;
+constexpr uint32_t kShutdownCompleteStatus = 2U << 2U;
+constexpr uint32_t kAnaGroupsOnlyFlag = 1U << 8U;
+
+}  // namespace
+
+void AdminQueue::handle_command(const Command& command) {
+  if (command.opcode == Opcode::kAsyncEventRequest && is_enabled() && !event_command_id_) {
+    event_command_id_ = command.id;
+    unacknowledged_events_ = 0;
+    send_pending_event();
+    return;
+  }
+  const Response response = execute_command(command);
+  if (!response.data.empty() && response.data.size() != command.data_length) {
+    connection_.send_response(command.id, StatusCode::kInvalidDataLength);
+  } else {
+    connection_.send_response(command.id, response.status, response.data, response.result);
+  }
+}
+
+void AdminQueue::set_namespaces(NamespaceMap namespaces) {
+  std::set<VolumeId> changed_ids = std::exchange(unidentified_ids_, {});
+  for (const auto& [volume_id, volume] : namespaces) {
+    const auto previous = namespaces_.extract(volume_id);
+    if (!previous || previous.mapped() != volume) changed_ids.insert(volume_id);
+  }
+  for (const auto& [volume_id, volume] : namespaces_) changed_ids.insert(volume_id);
+  namespaces_ = std::move(namespaces);
+  if (changed_ids.empty() || !is_enabled()) return;
+  // The log page cannot list that many anyway.
+  if (changed_ids_.size() < kMaxVolumeCount) changed_ids_.merge(changed_ids);
+  report_event(kNamespaceEvent);
+}
+
+void AdminQueue::report_event(const Event& event) {
+  pending_events_ |= event.mask;
+  send_pending_event();
+}
+
+void AdminQueue::send_pending_event() {
+  for (const Event& event : {kAnaEvent, kNamespaceEvent}) {
+    if (!event_command_id_ || (pending_events_ & enabled_events_ & event.mask) == 0) continue;
+    pending_events_ &= ~event.mask;
+    unacknowledged_events_ = event.mask;
+    connection_.send_response(*event_command_id_, StatusCode::kSuccess, {}, event.result);
+    event_command_id_.reset();
+  }
+}
+
+Response AdminQueue::execute_command(const Command& command) {
+  if (command.is_fabrics(FabricsType::kPropertyGet)) return get_property(command);
+  if (command.is_fabrics(FabricsType::kPropertySet)) return set_property(command);
+  if (!is_enabled()) return {.status = StatusCode::kCommandSequenceError};
+  switch (command.opcode) {
+    case Opcode::kIdentify:
+      return get_identify_page(command);
+    case Opcode::kGetLogPage:
+      return get_log_page(command);
+    case Opcode::kGetFeatures:
+    case Opcode::kSetFeatures:
+      return access_feature(command);
+    case Opcode::kKeepAlive:
+      return {};
+    case Opcode::kAbort:
+      return {.result = 1};  // The command was not aborted.
+    case Opcode::kAsyncEventRequest:
+      return {.status = StatusCode::kEventLimitExceeded};
+    default:
+      return {.status = StatusCode::kInvalidOpcode};
+  }
+}
+
+Response AdminQueue::get_property(const Command& command) const {
+  switch (static_cast<Property>(command.dword11)) {
+    case Property::kCapabilities:
+      return {.result = kCapabilities};
+    case Property::kVersionNumber:
+      return {.result = kVersion};
+    case Property::kConfiguration:
+      return {.result = configuration_};
+    case Property::kStatus:
+      const bool is_shut_down = (configuration_ & kShutdownRequestMask) != 0;
+      return {.result = (is_enabled() ? 1U : 0U) | (is_shut_down ? kShutdownCompleteStatus : 0U)};
+  }
+  return {.status = StatusCode::kInvalidField};
+}
+
+Response AdminQueue::set_property(const Command& command) {
+  if (static_cast<Property>(command.dword11) != Property::kConfiguration) {
+    return {.status = StatusCode::kInvalidField};
+  }
+  configuration_ = command.dword12;
+  return {};
+}
+
+Response AdminQueue::get_identify_page(const Command& command) {
+  const auto type = static_cast<IdentifyType>(command.dword10);
+  if (type == IdentifyType::kController) {
+    return {.data =
+                encode_controller(subsystem_.pool, options_.controller_id, options_.is_discovery)};
+  }
+  if (options_.is_discovery) return {.status = StatusCode::kInvalidField};
+  const VolumeId volume_id = command.namespace_id;
+  const auto entry = namespaces_.find(volume_id);
+  const Namespace* volume = entry == namespaces_.end() ? nullptr : &entry->second;
+  switch (type) {
+    case IdentifyType::kNamespace:
+      // Linux applies the size that any path reports, so an old one would shrink the device.
+      if (volume != nullptr && subsystem_.state == nullptr) {
+        unidentified_ids_.insert(volume_id);
+        return {.status = StatusCode::kInternalPathError};
+      }
+      return {.data = encode_namespace(volume)};
+    case IdentifyType::kActiveNamespaces:
+      return {.data = encode_active_namespaces(namespaces_, volume_id)};
+    case IdentifyType::kNamespaceIdentifiers:
+      if (volume == nullptr) return {.status = StatusCode::kInvalidNamespace};
+      return {.data = encode_namespace_identifiers(subsystem_.pool, volume_id)};
+    case IdentifyType::kCommandSetLimits:
+      return {.data = encode_command_set_limits()};
+    default:
+      return {.status = StatusCode::kInvalidField};
+  }
+}
+
+Response AdminQueue::get_log_page(const Command& command) {
+  const uint64_t dword_count = uint64_t{command.dword10 >> 16U | command.dword11 << 16U} + 1;
+  if (dword_count * sizeof(uint32_t) != command.data_length) {
+    return {.status = StatusCode::kInvalidDataLength};
+  }
+  const std::optional<Bytes> log = read_log(command);
+  if (!log) return {.status = StatusCode::kInvalidLogPage};
+  const uint64_t offset = join_dwords(command.dword12, command.dword13);
+  if (offset > log->size()) return {.status = StatusCode::kInvalidField};
+  Bytes data = copy_bytes(ByteSpan(*log).subspan(offset));
+  data.resize(command.data_length);
+  return {.data = std::move(data)};
+}
+
+std::optional<Bytes> AdminQueue::read_log(const Command& command) {
+  const auto page = static_cast<LogPage>(command.dword10);
+  if (options_.is_discovery != (page == LogPage::kDiscovery)) return std::nullopt;
+  switch (page) {
+    case LogPage::kDiscovery:
+      return encode_discovery_log(subsystem_.pool);
+    case LogPage::kAna:
+      return encode_ana_log(
+          (command.dword10 & kAnaGroupsOnlyFlag) != 0 ? NamespaceMap() : namespaces_,
+          subsystem_.server != nullptr, subsystem_.ana_change_count);
+    case LogPage::kChangedNamespaces:
+      return encode_changed_namespaces(std::exchange(changed_ids_, {}));
+    case LogPage::kErrors:
+    case LogPage::kHealth:
+    case LogPage::kFirmwareSlots:
+      return Bytes();  // These are mandatory, and read as zeros.
+  }
+  return std::nullopt;
+}
+
+Response AdminQueue::access_feature(const Command& command) {
+  const auto access_value = [&command](uint32_t& value) {
+    if (command.opcode == Opcode::kSetFeatures) value = command.dword11;
+    return Response{.result = value};
+  };
+  switch (static_cast<Feature>(command.dword10)) {
+    case Feature::kQueueCount:
+      return {.result = (kMaxIoQueueCount - 1U) << 16U | (kMaxIoQueueCount - 1U)};
+    case Feature::kKeepAliveTimeout:
+      return access_value(options_.keep_alive_timeout_ms);
+    case Feature::kEventMask:
+      Response response = access_value(enabled_events_);
+      send_pending_event();
+      return response;
+  }
+  return {.status = StatusCode::kInvalidField};
+}
+
+}  // namespace pairstore::nvme

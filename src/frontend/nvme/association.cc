@@ -1,0 +1,178 @@
+#include "frontend/nvme/association.h"
+
+#include "frontend/nvme/io_commands.h"
+#include "frontend/refusal_audit.h"
+
+namespace pairstore::nvme {
+namespace {
+
+// The keep-alive timeout only frees resources here, so a host that stalls keeps its paths.
+constexpr Duration kKeepAliveGracePeriod = std::chrono::seconds(10);
+
+// A command that needs several requests.
+struct Batch {
+  size_t unanswered_count;
+  StatusCode status = StatusCode::kSuccess;
+};
+
+}  // namespace
+
+Association::Association(Subsystem& subsystem, uint64_t id, std::optional<HostIdentity> host,
+                         Queue& admin_queue, const AdminQueue::Options& options)
+    : subsystem_(subsystem),
+      id_(id),
+      controller_id_(options.controller_id),
+      host_(std::move(host)),
+      admin_queue_(admin_queue),
+      admin_(subsystem, *admin_queue.connection, options) {}
+
+bool Association::can_attach(uint16_t queue_id) const {
+  return queue_id == 0 || (is_enabled() && !is_io_closed_ && !io_queues_.contains(queue_id));
+}
+
+void Association::attach_queue(Queue& queue) {
+  queue.is_attached = true;
+  if (&queue == &admin_queue_) {
+    handle_state_change();
+    return;
+  }
+  queue.connection->allow_io_transfers();
+  io_queues_[queue.connection->get_queue_id()] = &queue;
+  // The host waits for this queue's completion, so it has sent no I/O in an earlier epoch.
+  if (io_queues_.size() == 1) open_session();
+}
+
+void Association::handle_command(Queue& queue, const Command& command, ByteSpan data) {
+  silence_.record_activity();
+  if (&queue != &admin_queue_) {
+    handle_io_command(queue, command, data);
+    return;
+  }
+  const bool was_enabled = is_enabled();
+  admin_.handle_command(command);
+  if (was_enabled && !is_enabled()) {
+    close("the host reset the controller");
+  } else if (!io_queues_.empty() && admin_.has_acknowledged(kAnaEvent)) {
+    open_session();
+  }
+}
+
+void Association::handle_io_command(Queue& queue, const Command& command, ByteSpan data) {
+  // On the owner, I/O queues are paused until the session is ready.
+  if (!session_) {
+    queue.connection->send_response(command.id, StatusCode::kAnaInaccessible);
+    return;
+  }
+  const auto requests = translate_io_command(command, data, PoolSession::kMaxBatchSize);
+  if (!requests || requests->empty()) {
+    queue.connection->send_response(command.id, requests ? StatusCode::kSuccess : requests.error());
+    return;
+  }
+  const auto batch = requests->size() > 1 ? std::make_shared<Batch>(requests->size()) : nullptr;
+  const auto on_reply = [this, &queue, batch, id = command.id](const Result<ByteSpan>& result) {
+    StatusCode status = result ? StatusCode::kSuccess : translate_error(result.error());
+    if (batch) {
+      if (!result) batch->status = status;
+      if (--batch->unanswered_count > 0) return;
+      status = batch->status;
+    }
+    queue.connection->send_response(id, status, result.value_or(ByteSpan()));
+    update_flow_control(queue);
+  };
+  for (const HostRequest& request : *requests) {
+    session_->submit_request(request, request.opcode == HostOpcode::kWrite ? data : ByteSpan(),
+                             queue.held_bytes, on_reply);
+  }
+}
+
+void Association::handle_reply(const HostRequest& request, const Result<ByteSpan>& result) {
+  if (!result && host_) {
+    audit_refusal(subsystem_.pool.get_pool().name, host_->get_principal(), request, result.error());
+  }
+  if (session_) session_->handle_reply(request, result);
+}
+
+void Association::open_session() {
+  if (session_ || !host_ || subsystem_.server == nullptr) return;
+  proto::OpenSession identity;
+  identity.set_instance_name(kNvmeInstanceName);
+  identity.set_incarnation(subsystem_.runtime.generate_random());
+  session_ = std::make_unique<PoolSession>(
+      PoolSession::Options{.clock = subsystem_.runtime,
+                           .server = *subsystem_.server,
+                           .flow_control = subsystem_.flow_control,
+                           .connection_id = id_,
+                           .credential_id = host_->credential_id,
+                           .identity = identity,
+                           .on_change = [this] { update_io_flow_control(); },
+                           .on_failure = [this](const Error& error) { close(error.message); }});
+  session_->open();
+}
+
+void Association::update_flow_control(Queue& queue) const {
+  const bool waits_for_session = queue.is_attached && &queue != &admin_queue_ &&
+                                 subsystem_.server != nullptr &&
+                                 (!session_ || !session_->can_submit());
+  queue.connection->set_reading_paused(
+      waits_for_session || subsystem_.flow_control.is_over_limit(
+                               queue.held_bytes + queue.connection->get_queued_bytes()));
+}
+
+void Association::update_io_flow_control() {
+  for (const auto& [queue_id, queue] : io_queues_) update_flow_control(*queue);
+}
+
+void Association::handle_ana_change() {
+  if (!host_) return;
+  if (const auto session = std::exchange(session_, nullptr)) session->abort_requests();
+  for (const auto& [queue_id, queue] : io_queues_) queue->held_bytes = 0;
+  update_io_flow_control();
+  admin_.report_event(kAnaEvent);
+}
+
+void Association::handle_state_change() {
+  if (!host_ || subsystem_.state == nullptr) return;
+  if (find_host(*subsystem_.state, host_->nqn) == host_) {
+    admin_.set_namespaces(list_namespaces(*subsystem_.state, *host_));
+  } else {
+    close("the host was removed, or its credential has changed");
+  }
+}
+
+void Association::handle_tick(Duration interval) {
+  silence_.add_tick(interval);
+  if (has_missed_keep_alive(kKeepAliveGracePeriod)) close("keep-alive timeout");
+  if (session_) session_->postpone_expiry();
+}
+
+void Association::close(std::string_view reason) {
+  if (std::exchange(is_closed_, true)) return;
+  if (host_ && admin_queue_.is_attached) {
+    subsystem_.logger.log_info("closed the association of host {}: {}", host_->name, reason);
+  }
+  admin_queue_.connection->close();
+  close_io_queues();
+}
+
+void Association::close_io_queues() {
+  is_io_closed_ = true;
+  for (const auto& [queue_id, queue] : std::exchange(io_queues_, {})) queue->connection->close();
+  subsystem_.cleanup_timer->start(Duration::zero());
+}
+
+void Association::release_unused_session() {
+  if (!is_io_closed_ || !session_) return;
+  session_->close();
+  session_.reset();
+}
+
+bool Association::is_host_active() const {
+  return !io_queues_.empty() && !has_missed_keep_alive(Duration::zero());
+}
+
+bool Association::has_missed_keep_alive(Duration grace_period) const {
+  const Duration timeout = admin_.get_keep_alive_timeout();
+  return timeout != Duration::zero() && silence_.has_exceeded(timeout + grace_period);
+}
+
+}  // namespace pairstore::nvme

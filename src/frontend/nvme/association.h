@@ -1,0 +1,83 @@
+#pragma once
+
+#include "frontend/nvme/admin_queue.h"
+#include "frontend/nvme/authenticator.h"
+#include "frontend/nvme/pool_session.h"
+#include "runtime/periodic_timer.h"
+
+namespace pairstore::nvme {
+
+class Association;
+
+struct Queue {
+  std::unique_ptr<QueueConnection> connection;
+  Association* association = nullptr;  // Set by Connect.
+  std::unique_ptr<Authenticator> authenticator;
+  // The queue has authenticated, and it now ends together with its association.
+  bool is_attached = false;
+  uint64_t held_bytes = 0;  // By unanswered requests.
+  SilenceDetector age;
+};
+
+// A host's admin queue and I/O queues, which NVMe calls a controller.
+//
+// A host that abandons an association retries its writes elsewhere at once, while the originals can
+// still arrive here. So an association executes I/O only in a session of the current epoch, and
+// gets one only after the host has shown that it used the association after that epoch began.
+class Association {
+ public:
+  // host is absent for the discovery subsystem.
+  Association(Subsystem& subsystem, uint64_t id, std::optional<HostIdentity> host,
+              Queue& admin_queue, const AdminQueue::Options& options);
+
+  // Returns false if the queue's ID is in use, or the host has not enabled the controller.
+  [[nodiscard]] bool can_attach(uint16_t queue_id) const;
+  void attach_queue(Queue& queue);
+  // Requires an attached queue.
+  void handle_command(Queue& queue, const Command& command, ByteSpan data);
+  void handle_reply(const HostRequest& request, const Result<ByteSpan>& result);
+  void update_flow_control(Queue& queue) const;
+
+  // Subsystem::server has changed.
+  void handle_ana_change();
+  // The contents of Subsystem::state may have changed.
+  void handle_state_change();
+  void handle_tick(Duration interval);
+
+  // Stops all input and output at once.
+  void close(std::string_view reason);
+  // Final. The admin queue stays, because Linux closes its I/O queues before it requests shutdown.
+  void close_io_queues();
+  // Call before closed queues are destroyed, and not while the pool sends a reply.
+  void release_unused_session();
+
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] bool is_enabled() const { return admin_.is_enabled(); }
+  // True if the host has I/O queues and has met its keep-alive timeout.
+  [[nodiscard]] bool is_host_active() const;
+  [[nodiscard]] bool is_older_than(Duration age) const {
+    return admin_queue_.age.has_exceeded(age);
+  }
+  [[nodiscard]] uint16_t get_controller_id() const { return controller_id_; }
+  [[nodiscard]] const std::optional<HostIdentity>& get_host() const { return host_; }
+
+ private:
+  void handle_io_command(Queue& queue, const Command& command, ByteSpan data);
+  void open_session();
+  void update_io_flow_control();
+  [[nodiscard]] bool has_missed_keep_alive(Duration grace_period) const;
+
+  Subsystem& subsystem_;
+  uint64_t id_;
+  uint16_t controller_id_;
+  std::optional<HostIdentity> host_;
+  Queue& admin_queue_;
+  AdminQueue admin_;
+  std::map<uint16_t, Queue*> io_queues_;  // By queue ID.
+  std::unique_ptr<PoolSession> session_;
+  SilenceDetector silence_;
+  bool is_io_closed_ = false;
+  bool is_closed_ = false;
+};
+
+}  // namespace pairstore::nvme

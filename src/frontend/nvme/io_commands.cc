@@ -1,0 +1,88 @@
+#include "frontend/nvme/io_commands.h"
+
+namespace pairstore::nvme {
+namespace {
+
+constexpr uint64_t kMaxSectorCount = kMaxVolumeSize / kSectorSize;
+
+using Translation = std::expected<RequestList, StatusCode>;
+
+Translation translate_block_command(const Command& command, HostOpcode opcode) {
+  const uint64_t first_sector = join_dwords(command.dword10, command.dword11);
+  const auto length = static_cast<uint32_t>(((command.dword12 & 0xffffU) + 1) * kSectorSize);
+  if (first_sector >= kMaxSectorCount) return std::unexpected(StatusCode::kLbaOutOfRange);
+  if (opcode != HostOpcode::kZero && length != command.data_length) {
+    return std::unexpected(StatusCode::kInvalidDataLength);
+  }
+  return RequestList{{.offset = first_sector * kSectorSize,
+                      .length = length,
+                      .volume_id = command.namespace_id,
+                      .opcode = opcode}};
+}
+
+Translation translate_deallocate(const Command& command, ByteSpan data, size_t max_request_count) {
+  RequestList requests;
+  for (size_t index = 0; index <= (command.dword10 & 0xffU); ++index) {
+    const auto range = consume_struct<DatasetRange>(data);
+    if (!range) return std::unexpected(StatusCode::kInvalidDataLength);
+    if (range->first_sector >= kMaxSectorCount) return std::unexpected(StatusCode::kLbaOutOfRange);
+    const uint64_t end = (range->first_sector + range->sector_count) * kSectorSize;
+    for (uint64_t offset = range->first_sector * kSectorSize; offset < end;
+         offset += kMaxZeroSize) {
+      if (requests.size() == max_request_count) {
+        return std::unexpected(StatusCode::kSizeLimitExceeded);
+      }
+      requests.push_back(
+          {.offset = offset,
+           .length = static_cast<uint32_t>(std::min<uint64_t>(end - offset, kMaxZeroSize)),
+           .volume_id = command.namespace_id,
+           .opcode = HostOpcode::kZero});
+    }
+  }
+  return requests;
+}
+
+}  // namespace
+
+Translation translate_io_command(const Command& command, ByteSpan data, size_t max_request_count) {
+  switch (command.opcode) {
+    case Opcode::kFlush:  // A write is durable when it completes.
+      return RequestList();
+    case Opcode::kRead:
+      return translate_block_command(command, HostOpcode::kRead);
+    case Opcode::kWrite:
+      return translate_block_command(command, HostOpcode::kWrite);
+    case Opcode::kWriteZeroes:
+      return translate_block_command(command, HostOpcode::kZero);
+    case Opcode::kDatasetManagement:
+      if ((command.dword11 & kDeallocateFlag) == 0) return RequestList();  // Only access hints.
+      return translate_deallocate(command, data, max_request_count);
+    default:
+      return std::unexpected(StatusCode::kInvalidOpcode);
+  }
+}
+
+StatusCode translate_error(const Error& error) {
+  switch (error.code) {
+    case ErrorCode::kNotOwner:
+      return StatusCode::kAnaInaccessible;
+    case ErrorCode::kNotFound:
+    case ErrorCode::kMoved:
+      return StatusCode::kInvalidNamespace;
+    case ErrorCode::kOutOfRange:
+      return StatusCode::kLbaOutOfRange;
+    case ErrorCode::kNoSpace:
+      return StatusCode::kCapacityExceeded;
+    case ErrorCode::kReadOnly:
+      return StatusCode::kWriteProtected;
+    case ErrorCode::kReservationConflict:
+      return StatusCode::kReservationConflict;
+    case ErrorCode::kPermissionDenied:
+      return StatusCode::kAccessDenied;
+    default:
+      // Linux retries a path error without limit, and any other error five times at once.
+      return error.is_retryable() ? StatusCode::kInternalPathError : StatusCode::kInternalError;
+  }
+}
+
+}  // namespace pairstore::nvme

@@ -1,0 +1,16 @@
+// Translation between NVM commands and the pool's requests.
+#pragma once
+
+#include "frontend/nvme/nvme_protocol.h"
+
+namespace pairstore::nvme {
+
+using RequestList = std::vector<HostRequest>;
+
+// Returns at most max_request_count requests, without request IDs. The payload of a kWrite is data.
+std::expected<RequestList, StatusCode> translate_io_command(const Command& command, ByteSpan data,
+                                                            size_t max_request_count);
+
+StatusCode translate_error(const Error& error);
+
+}  // namespace pairstore::nvme

@@ -1,0 +1,96 @@
+#include "frontend/nvme/pool_session.h"
+
+#include "protocol/frame.h"
+
+namespace pairstore::nvme {
+
+void PoolSession::open() {
+  // PoolServer does not accept a request while it sends a reply.
+  fence_timer_ = options_.clock.create_timer([this] { fence_earlier_sessions(); });
+  submit_message(HostOpcode::kOpenSession, options_.identity, [this](ByteSpan grant) {
+    client_id_ = parse_message<proto::SessionGrant>(grant).value().client_id();
+    fence_timer_->start(Duration::zero());
+  });
+}
+
+void PoolSession::fence_earlier_sessions() {
+  proto::Command command;
+  command.mutable_fence_earlier_sessions();
+  submit_message(HostOpcode::kCommand, command, [this](ByteSpan /*reply*/) { is_ready_ = true; });
+}
+
+void PoolSession::close() {
+  if (client_id_ == 0) return;
+  proto::Command command;
+  command.mutable_close_session()->set_keeps_claims(true);
+  submit_message(HostOpcode::kCommand, command, [](ByteSpan /*reply*/) {});
+}
+
+void PoolSession::postpone_expiry() {
+  send_request({.client_id = client_id_, .opcode = HostOpcode::kKeepalive}, {});
+}
+
+void PoolSession::send_request(const HostRequest& request, ByteSpan payload) {
+  const RequestContext context{.connection_id = options_.connection_id,
+                               .request = request,
+                               .arrival_time = options_.clock.get_wake_time(),
+                               .credential_id = options_.credential_id};
+  options_.server.handle_request(context, payload);
+}
+
+void PoolSession::submit_request(HostRequest request, ByteSpan payload, uint64_t& held_bytes,
+                                 ReplyCallback on_reply) {
+  request.client_id = client_id_;
+  request.first_unanswered = get_first_unanswered();
+  request.sequence_number = next_sequence_number_++;
+  PAIRSTORE_CHECK(PoolServer::validate_request(request, payload).has_value());
+  pending_requests_[request.sequence_number] = {.held_bytes = &held_bytes,
+                                                .on_reply = std::move(on_reply)};
+  held_bytes += FlowControl::get_held_bytes(request);
+  options_.flow_control.add_request(request);
+  update_can_submit();
+  send_request(request, payload);
+}
+
+void PoolSession::handle_reply(const HostRequest& request, const Result<ByteSpan>& result) {
+  auto entry = pending_requests_.extract(request.sequence_number);
+  *entry.mapped().held_bytes -= FlowControl::get_held_bytes(request);
+  if (!result && (result.error().code == ErrorCode::kFenced ||
+                  result.error().code == ErrorCode::kSessionExpired)) {
+    options_.on_failure(result.error());
+    return;
+  }
+  entry.mapped().on_reply(result);
+  update_can_submit();
+}
+
+void PoolSession::abort_requests() {
+  const Result<ByteSpan> result = make_error(ErrorCode::kNotOwner, "the epoch has ended");
+  for (auto& [sequence_number, request] : pending_requests_) request.on_reply(result);
+}
+
+void PoolSession::submit_message(HostOpcode opcode, const google::protobuf::MessageLite& message,
+                                 Callback<ByteSpan> on_success) {
+  auto on_reply = [this,
+                   on_success = std::move(on_success)](const Result<ByteSpan>& result) mutable {
+    if (result) {
+      on_success(*result);
+    } else if (result.error().code != ErrorCode::kNotOwner) {
+      options_.on_failure(result.error());
+    }
+  };
+  submit_request({.opcode = opcode}, view_as_bytes(message.SerializeAsString()),
+                 control_held_bytes_, std::move(on_reply));
+}
+
+uint64_t PoolSession::get_first_unanswered() const {
+  return pending_requests_.empty() ? next_sequence_number_ : pending_requests_.begin()->first;
+}
+
+void PoolSession::update_can_submit() {
+  const uint64_t window_size = next_sequence_number_ - get_first_unanswered();
+  const bool can_submit = is_ready_ && window_size + kMaxBatchSize < kSequenceWindowSize;
+  if (std::exchange(can_submit_, can_submit) != can_submit) options_.on_change();
+}
+
+}  // namespace pairstore::nvme

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "frontend/flow_control.h"
+#include "pool/pool_server.h"
+
+namespace pairstore::nvme {
+
+// An association's session with the pool, for one epoch. It is ready once the journal has committed
+// the fencing of the host's earlier sessions. It never sends a request twice.
+class PoolSession {
+ public:
+  // The requests that may be submitted after can_submit() has returned true.
+  static constexpr size_t kMaxBatchSize = 512;
+
+  // Must not submit a request or destroy the session.
+  using ReplyCallback = Callback<const Result<ByteSpan>&>;
+
+  struct Options {
+    Clock& clock;
+    PoolServer& server;
+    FlowControl& flow_control;
+    uint64_t connection_id;
+    CredentialId credential_id;
+    proto::OpenSession identity;
+    // Neither of these may destroy the session.
+    Callback<> on_change;  // can_submit() has changed.
+    Callback<const Error&> on_failure;
+  };
+
+  explicit PoolSession(Options options) : options_(std::move(options)) {}
+
+  void open();
+  // The pool then refuses the requests that it has not executed. The host keeps its writer
+  // claims, because it may still have the other path.
+  void close();
+  void postpone_expiry();
+
+  [[nodiscard]] bool can_submit() const { return can_submit_; }
+  // Fills in the request ID. held_bytes is the FlowControl account to charge until the reply.
+  void submit_request(HostRequest request, ByteSpan payload, uint64_t& held_bytes,
+                      ReplyCallback on_reply);
+  void handle_reply(const HostRequest& request, const Result<ByteSpan>& result);
+  // Answers every unanswered request with kNotOwner. Only destruction may follow.
+  void abort_requests();
+
+ private:
+  struct PendingRequest {
+    uint64_t* held_bytes;
+    ReplyCallback on_reply;
+  };
+
+  void fence_earlier_sessions();
+  void send_request(const HostRequest& request, ByteSpan payload);
+  void submit_message(HostOpcode opcode, const google::protobuf::MessageLite& message,
+                      Callback<ByteSpan> on_success);
+  [[nodiscard]] uint64_t get_first_unanswered() const;
+  void update_can_submit();
+
+  Options options_;
+  ClientId client_id_ = 0;
+  bool is_ready_ = false;
+  bool can_submit_ = false;
+  uint64_t next_sequence_number_ = 0;
+  uint64_t control_held_bytes_ = 0;
+  absl::btree_map<uint64_t, PendingRequest> pending_requests_;  // By sequence number.
+  std::unique_ptr<Timer> fence_timer_;
+};
+
+}  // namespace pairstore::nvme

@@ -1,0 +1,169 @@
+#include "frontend/nvme/queue_connection.h"
+
+namespace pairstore::nvme {
+namespace {
+
+// Bounds the memory of partly received writes.
+constexpr size_t kMaxTransferCount = 8;
+
+template <FixedLayout Header>
+std::optional<Header> parse_header(const Pdu& pdu) {
+  ByteSpan bytes = pdu.header;
+  return bytes.size() == sizeof(Header) ? consume_struct<Header>(bytes) : std::nullopt;
+}
+
+}  // namespace
+
+QueueConnection::QueueConnection(std::unique_ptr<Stream> stream, Callbacks callbacks)
+    : stream_(std::move(stream)), callbacks_(std::move(callbacks)) {
+  stream_->set_handler(*this);
+}
+
+void QueueConnection::set_queue(uint16_t queue_id, uint16_t queue_size) {
+  queue_id_ = queue_id;
+  queue_size_ = queue_size;
+}
+
+void QueueConnection::send_response(uint16_t command_id, StatusCode status, ByteSpan data,
+                                    uint64_t result) {
+  if (is_closed_) return;
+  ++completed_count_;
+  if (!data.empty()) {
+    const TransferHeader header{.command_id = command_id,
+                                .length = static_cast<uint32_t>(data.size())};
+    send_pdu(*stream_,
+             {.type = PduType::kControllerData, .header = view_struct_bytes(header), .data = data},
+             digests_);
+  }
+  const CompletionEntry entry{.result = result,
+                              .queue_head = static_cast<uint16_t>(received_count_ % queue_size_),
+                              .queue_id = queue_id_,
+                              .command_id = command_id,
+                              .status = static_cast<uint16_t>(std::to_underlying(status) << 1U)};
+  send_pdu(*stream_, {.type = PduType::kResponse, .header = view_struct_bytes(entry)}, digests_);
+}
+
+void QueueConnection::set_reading_paused(bool is_paused) {
+  if (std::exchange(is_paused_, is_paused) != is_paused) stream_->set_reading_paused(is_paused);
+}
+
+size_t QueueConnection::handle_data(ByteSpan data) {
+  ByteSpan rest = data;
+  while (!is_closed_ && !is_paused_) {
+    const auto parsed = consume_pdu(rest, digests_, max_data_size_);
+    if (!parsed) terminate(parsed.error());
+    const std::optional<Pdu> pdu = parsed.value_or(std::nullopt);
+    if (!pdu) break;
+    if (const auto error = handle_pdu(*pdu)) terminate(*error);
+  }
+  return data.size() - rest.size();
+}
+
+void QueueConnection::handle_close(const Error& error) {
+  if (!std::exchange(is_closed_, true)) callbacks_.on_close(error.message);
+}
+
+std::optional<FatalError> QueueConnection::handle_pdu(const Pdu& pdu) {
+  if (is_initialized_ == (pdu.type == PduType::kInitializeRequest)) {
+    return FatalError::kSequenceError;
+  }
+  switch (pdu.type) {
+    case PduType::kInitializeRequest:
+      return handle_initialize_request(pdu);
+    case PduType::kCommand:
+      return handle_command(pdu);
+    case PduType::kHostData:
+      return handle_host_data(pdu);
+    case PduType::kHostTermination:
+      handle_close({.code = ErrorCode::kProtocolError, .message = "the host sent H2CTermReq"});
+      return std::nullopt;
+    default:
+      return FatalError::kInvalidHeader;
+  }
+}
+
+std::optional<FatalError> QueueConnection::handle_initialize_request(const Pdu& pdu) {
+  const auto request = parse_header<InitializeHeader>(pdu);
+  if (!request || !pdu.data.empty()) return FatalError::kInvalidHeader;
+  if (request->format_version != 0 || request->data_alignment != 0) {
+    return FatalError::kUnsupportedParameter;
+  }
+  is_initialized_ = true;
+  digests_ = request->digests & uint8_t{kHeaderDigestFlag | kDataDigestFlag};
+  const InitializeHeader response{.digests = digests_, .max_data_length = kMaxTransferSize};
+  send_pdu(*stream_, {.type = PduType::kInitializeResponse, .header = view_struct_bytes(response)},
+           /*digests=*/0);
+  return std::nullopt;
+}
+
+std::optional<FatalError> QueueConnection::handle_command(const Pdu& pdu) {
+  const auto command = parse_header<Command>(pdu);
+  if (!command) return FatalError::kInvalidHeader;
+  if (++received_count_ - completed_count_ > kMaxQueueSize) return FatalError::kSequenceError;
+
+  const bool needs_transfer = command->has_host_data() && command->sgl_type == kTransportSgl;
+  const size_t capsule_data_size =
+      command->has_host_data() && !needs_transfer ? command->data_length : 0;
+  if (pdu.is_data_corrupt) {
+    send_response(command->id, StatusCode::kTransientTransportError);
+  } else if (pdu.data.size() != capsule_data_size ||
+             (capsule_data_size > 0 && command->data_offset != 0) ||
+             command->data_length > (needs_transfer ? max_data_size_ : kMaxTransferSize)) {
+    send_response(command->id, StatusCode::kInvalidDataLength);
+  } else if (needs_transfer) {
+    waiting_commands_.push_back(*command);
+    request_transfers();
+  } else {
+    callbacks_.on_command(*command, pdu.data);
+  }
+  return std::nullopt;
+}
+
+std::optional<FatalError> QueueConnection::handle_host_data(const Pdu& pdu) {
+  const auto header = parse_header<TransferHeader>(pdu);
+  if (!header || header->length != pdu.data.size()) return FatalError::kInvalidHeader;
+  const auto entry = std::ranges::find(transfers_, header->transfer_tag,
+                                       [](const Transfer& other) { return other.command.id; });
+  if (entry == transfers_.end()) return FatalError::kSequenceError;
+  const size_t missing_size = entry->command.data_length - entry->data.size();
+  if (header->offset != entry->data.size() || header->length > missing_size) {
+    return FatalError::kDataOutOfRange;
+  }
+  entry->is_data_corrupt |= pdu.is_data_corrupt;
+  const bool is_only_pdu = header->length == entry->command.data_length;
+  if (!is_only_pdu) append_bytes(entry->data, pdu.data);
+  if (header->length < missing_size) return std::nullopt;
+
+  const Transfer transfer = std::move(*entry);
+  transfers_.erase(entry);
+  request_transfers();
+  if (transfer.is_data_corrupt) {
+    send_response(transfer.command.id, StatusCode::kTransientTransportError);
+  } else {
+    callbacks_.on_command(transfer.command, is_only_pdu ? pdu.data : transfer.data);
+  }
+  return std::nullopt;
+}
+
+void QueueConnection::request_transfers() {
+  while (!waiting_commands_.empty() && transfers_.size() < kMaxTransferCount) {
+    const Command command = waiting_commands_.front();
+    waiting_commands_.pop_front();
+    transfers_.push_back({.command = command});
+    const TransferHeader header{
+        .command_id = command.id, .transfer_tag = command.id, .length = command.data_length};
+    send_pdu(*stream_, {.type = PduType::kReadyToTransfer, .header = view_struct_bytes(header)},
+             digests_);
+  }
+}
+
+void QueueConnection::terminate(FatalError error) {
+  const TerminationHeader header{.error = error};
+  send_pdu(*stream_, {.type = PduType::kControllerTermination, .header = view_struct_bytes(header)},
+           /*digests=*/0);
+  handle_close({.code = ErrorCode::kProtocolError,
+                .message = fmt::format("invalid PDU: NVMe/TCP fatal error status {}",
+                                       std::to_underlying(error))});
+}
+
+}  // namespace pairstore::nvme

@@ -1,0 +1,301 @@
+#include "frontend/nvme/target.h"
+
+#include <ranges>
+
+#include "base/audit.h"
+#include "frontend/nvme/identifiers.h"
+
+namespace pairstore::nvme {
+namespace {
+
+constexpr Duration kTickInterval = std::chrono::milliseconds(100);
+constexpr size_t kMaxConnectionCount = 4096;
+constexpr ptrdiff_t kMaxAnonymousCount = 128;
+constexpr Duration kMaxAnonymousAge = std::chrono::seconds(30);
+// A younger association may belong to a host that is still connecting to the other controller.
+constexpr Duration kPathSetupTime = std::chrono::seconds(15);
+constexpr uint16_t kControllerIdsPerNode = 0x7000;
+
+std::string parse_nqn(const NqnField& field) {
+  return {field.begin(), std::ranges::find(field, '\0')};
+}
+
+// True for discovery too, which needs no credential.
+bool is_anonymous(const Queue& queue) {
+  return !queue.connection->is_closed() && (!queue.is_attached || !queue.association->get_host());
+}
+
+bool is_authentication_command(const Command& command) {
+  return command.is_fabrics(FabricsType::kAuthenticationSend) ||
+         command.is_fabrics(FabricsType::kAuthenticationReceive);
+}
+
+}  // namespace
+
+Target::Target(Runtime& runtime, const PoolLocator& pool, size_t controller_index)
+    : subsystem_{.runtime = runtime,
+                 .pool = pool,
+                 .logger = Logger(pool.get_pool().name + " nvme"),
+                 .cleanup_timer = runtime.create_timer([this] { destroy_closed_connections(); })},
+      controller_index_(controller_index),
+      nqn_(get_subsystem_nqn(pool)),
+      tick_timer_(runtime, kTickInterval, [this] { handle_tick(); }) {}
+
+Status Target::listen() {
+  const ControllerConfig& controller = subsystem_.pool.get_pair().controllers[controller_index_];
+  if (!controller.has_nvme_target()) return {};
+  auto listener = subsystem_.runtime.listen(
+      get_pool_address(controller.nvme_address, subsystem_.pool.pool_index),
+      std::bind_front(&Target::add_connection, this));
+  if (!listener) return forward_error(listener);
+  listener_ = std::move(*listener);
+  return {};
+}
+
+void Target::add_connection(std::unique_ptr<Stream> stream) {
+  if (queues_.size() >= kMaxConnectionCount) return;
+  auto anonymous_queues = queues_ | std::views::values | std::views::filter(is_anonymous);
+  if (std::ranges::distance(anonymous_queues) >= kMaxAnonymousCount) {
+    close_queue(anonymous_queues.front(), "too many unauthenticated connections");
+  }
+  Queue& queue = queues_[next_id_++];
+  queue.connection = std::make_unique<QueueConnection>(
+      std::move(stream),
+      QueueConnection::Callbacks{
+          .on_command = std::bind_front(&Target::handle_command, this, std::ref(queue)),
+          .on_close = std::bind_front(&Target::close_queue, this, std::ref(queue)),
+          .on_drain = [this, &queue] { update_flow_control(queue); }});
+}
+
+void Target::set_pool_state(const PoolState* state) {
+  subsystem_.state = state;
+  publish_state();
+}
+
+void Target::start_serving(PoolServer& server, const proto::OwnerAnnouncement& /*announcement*/) {
+  subsystem_.server = &server;
+  ++subsystem_.ana_change_count;
+  for (auto& [id, association] : associations_) association.handle_ana_change();
+}
+
+// After a handover, every journaled request has been answered, so the others had no effect and the
+// host can retry them. Otherwise their outcome is unknown, which no completion can express.
+void Target::stop_serving(bool is_handover) {
+  subsystem_.server = nullptr;
+  subsystem_.flow_control = {};
+  ++subsystem_.ana_change_count;
+  for (auto& [id, association] : associations_) {
+    if (!is_handover) association.close("this controller lost the pool");
+    association.handle_ana_change();
+  }
+  if (!is_handover) set_pool_state(nullptr);
+}
+
+size_t Target::get_host_count() const {
+  return static_cast<size_t>(
+      std::ranges::count_if(std::views::values(associations_), &Association::is_host_active));
+}
+
+// Nothing is relayed, but these hosts too gain from a handover if none reaches the owner.
+size_t Target::get_relay_count() const {
+  return static_cast<size_t>(
+      std::ranges::count_if(std::views::values(associations_), [](const Association& association) {
+        return association.is_host_active() && association.is_older_than(kPathSetupTime);
+      }));
+}
+
+void Target::send_reply(const RequestContext& context, const Result<ByteSpan>& result,
+                        Lsn /*committed_lsn*/) {
+  subsystem_.flow_control.remove_request(context.request);
+  const auto entry = associations_.find(context.connection_id);
+  if (entry != associations_.end()) entry->second.handle_reply(context.request, result);
+}
+
+void Target::handle_command(Queue& queue, const Command& command, ByteSpan data) {
+  publish_state();  // So that a revocation applies to this command.
+  if (queue.connection->is_closed()) return;
+  if (queue.is_attached && !is_authentication_command(command)) {
+    Association& association = *queue.association;
+    const bool was_enabled = association.is_enabled();
+    association.handle_command(queue, command, data);
+    // Not at Connect, because a delayed Connect of an abandoned association gets no further.
+    if (!was_enabled && association.is_enabled()) close_other_associations(association);
+  } else {
+    const Response response = execute_setup_command(queue, command, data);
+    queue.connection->send_response(command.id, response.status, response.data, response.result);
+    update_attachment(queue);
+  }
+  update_flow_control(queue);
+}
+
+Response Target::execute_setup_command(Queue& queue, const Command& command, ByteSpan data) {
+  if (queue.association == nullptr && command.is_fabrics(FabricsType::kConnect)) {
+    return connect_queue(queue, command, data);
+  }
+  if (!queue.authenticator) return {.status = StatusCode::kCommandSequenceError};
+  if (!is_authentication_command(command)) return {.status = StatusCode::kAuthenticationRequired};
+  return authenticate_queue(queue, command, data);
+}
+
+void Target::update_attachment(Queue& queue) const {
+  if (queue.authenticator && !queue.authenticator->is_authenticated()) {
+    if (queue.is_attached) close_queue(queue, "reauthentication failed");
+  } else if (queue.association != nullptr && !queue.is_attached) {
+    if (queue.association->can_attach(queue.connection->get_queue_id())) {
+      queue.association->attach_queue(queue);
+    } else {
+      close_queue(queue, "the queue ID is in use");
+    }
+  }
+}
+
+Response Target::authenticate_queue(Queue& queue, const Command& command, ByteSpan data) const {
+  const bool had_failed = queue.authenticator->get_failure().has_value();
+  Response response = queue.authenticator->handle_command(command, data);
+  if (const auto failure = queue.authenticator->get_failure(); failure && !had_failed) {
+    audit_refused_host(
+        queue.authenticator->get_host_nqn(),
+        failure == ChapFailure::kWrongResponse
+            ? "wrong DH-HMAC-CHAP secret"
+            : fmt::format("DH-HMAC-CHAP failed with explanation {}", std::to_underlying(*failure)));
+  }
+  return response;
+}
+
+void Target::audit_refused_host(const std::string& host_nqn, std::string_view reason) const {
+  record_audit_event({.pool_name = subsystem_.pool.get_pool().name,
+                      .action = fmt::format("connect with NQN {:?}", host_nqn),
+                      .result = make_error(ErrorCode::kPermissionDenied, "{}", reason)});
+}
+
+Response Target::connect_queue(Queue& queue, const Command& command, ByteSpan data) {
+  const auto request = consume_struct<ConnectData>(data);
+  const uint32_t record_format = command.dword10 & 0xffffU;
+  const auto queue_id = static_cast<uint16_t>(command.dword10 >> 16U);
+  const uint32_t queue_size = (command.dword11 & 0xffffU) + 1;
+  if (!request || record_format != 0 || queue_id > kMaxIoQueueCount || queue_size > kMaxQueueSize) {
+    return {.status = StatusCode::kInvalidConnectParameters};
+  }
+  const auto association =
+      queue_id == 0 ? create_association(queue, command, *request) : find_association(*request);
+  if (!association) return {.status = association.error()};
+  if (!(*association)->can_attach(queue_id)) return {.status = StatusCode::kControllerBusy};
+
+  queue.association = *association;
+  queue.connection->set_queue(queue_id, static_cast<uint16_t>(queue_size));
+  Response response{.result = queue.association->get_controller_id()};
+  if (const auto& host = queue.association->get_host(); host && !host->allows_nqn_alone) {
+    queue.authenticator = std::make_unique<Authenticator>(
+        subsystem_.runtime, derive_chap_secrets(*subsystem_.pool.cluster, *host), host->nqn, nqn_);
+    response.result |= kAuthenticationRequiredFlag;
+  }
+  return response;
+}
+
+std::expected<Association*, StatusCode> Target::create_association(Queue& queue,
+                                                                   const Command& command,
+                                                                   const ConnectData& request) {
+  std::optional<HostIdentity> host;
+  if (const std::string nqn = parse_nqn(request.subsystem_nqn); nqn != kDiscoveryNqn) {
+    if (nqn != nqn_) return std::unexpected(StatusCode::kInvalidConnectParameters);
+    // After a final refusal, Linux deletes the path instead of connecting again.
+    if (subsystem_.state == nullptr) return std::unexpected(StatusCode::kControllerBusy);
+    host = find_host(*subsystem_.state, parse_nqn(request.host_nqn));
+    if (!host) {
+      audit_refused_host(parse_nqn(request.host_nqn), "no registered host has this NQN");
+      return std::unexpected(StatusCode::kInvalidHost);
+    }
+  }
+  const AdminQueue::Options options{.controller_id = allocate_controller_id(),
+                                    .is_discovery = !host,
+                                    .keep_alive_timeout_ms = command.dword12};
+  const uint64_t id = next_id_++;
+  return &associations_.try_emplace(id, subsystem_, id, host, queue, options).first->second;
+}
+
+std::expected<Association*, StatusCode> Target::find_association(const ConnectData& request) {
+  Association* association = find_controller(request.controller_id);
+  if (association != nullptr && parse_nqn(request.subsystem_nqn) == nqn_) {
+    const auto& host = association->get_host();
+    if (host && host->nqn == parse_nqn(request.host_nqn)) return association;
+  }
+  // Retryable, because this target may have closed the association while the host was connecting.
+  return std::unexpected(StatusCode::kControllerBusy);
+}
+
+Association* Target::find_controller(uint16_t controller_id) {
+  for (auto& [id, association] : associations_) {
+    if (association.get_controller_id() == controller_id && !association.is_closed()) {
+      return &association;
+    }
+  }
+  return nullptr;
+}
+
+// IDs are unique across both controllers of the pair.
+uint16_t Target::allocate_controller_id() {
+  while (true) {
+    controller_counter_ = (controller_counter_ % kControllerIdsPerNode) + 1;
+    const auto controller_id =
+        static_cast<uint16_t>((controller_index_ * kControllerIdsPerNode) + controller_counter_);
+    if (find_controller(controller_id) == nullptr) return controller_id;
+  }
+}
+
+void Target::close_other_associations(const Association& newest) {
+  if (!newest.get_host()) return;
+  for (auto& [id, association] : associations_) {
+    if (&association != &newest && association.get_host() == newest.get_host()) {
+      association.close("the host has connected again");
+    }
+  }
+}
+
+void Target::update_flow_control(Queue& queue) const {
+  if (queue.is_attached && !is_anonymous(queue)) {
+    queue.association->update_flow_control(queue);
+  } else {
+    queue.connection->set_reading_paused(queue.connection->get_queued_bytes() > kMaxAdminDataSize);
+  }
+}
+
+// A queue that has not authenticated cannot end an association that another queue has created.
+void Target::close_queue(Queue& queue, std::string_view reason) const {
+  if (queue.association != nullptr && queue.connection->get_queue_id() == 0) {
+    queue.association->close(reason);
+  } else if (queue.is_attached) {
+    queue.association->close_io_queues();
+  }
+  queue.connection->close();
+  subsystem_.cleanup_timer->start(Duration::zero());
+}
+
+void Target::destroy_closed_connections() {
+  for (auto& [id, association] : associations_) association.release_unused_session();
+  std::erase_if(queues_, [](const auto& entry) {
+    const Queue& queue = entry.second;
+    return queue.connection->is_closed() ||
+           (queue.association != nullptr && queue.association->is_closed());
+  });
+  std::erase_if(associations_, [](const auto& entry) { return entry.second.is_closed(); });
+}
+
+void Target::publish_state() {
+  std::optional<uint64_t> version;
+  if (subsystem_.state != nullptr) version = subsystem_.state->get_metadata_version();
+  if (std::exchange(published_state_version_, version) == version || !version) return;
+  for (auto& [id, association] : associations_) association.handle_state_change();
+}
+
+void Target::handle_tick() {
+  publish_state();
+  for (auto& [id, association] : associations_) association.handle_tick(kTickInterval);
+  for (auto& [id, queue] : queues_) {
+    queue.age.add_tick(kTickInterval);
+    if (is_anonymous(queue) && queue.age.has_exceeded(kMaxAnonymousAge)) {
+      close_queue(queue, "authentication timeout");
+    }
+  }
+}
+
+}  // namespace pairstore::nvme

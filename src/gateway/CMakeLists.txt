@@ -1,1 +1,0 @@
-pairstore_add_library(gateway pairstore_daemon pairstore_nbd pairstore_uring PkgConfig::netlink)

@@ -1,0 +1,244 @@
+#include "ha/mailbox/mailbox.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace pairstore {
+namespace {
+
+proto::Reservation assign_next_epoch(proto::Reservation reservation, const ShelfClients& shelves) {
+  reservation.set_epoch(get_next_epoch(shelves));
+  return reservation;
+}
+
+bool is_same_session(const std::optional<proto::ShelfState>& first,
+                     const std::optional<proto::ShelfState>& second) {
+  return first && second && first->session_token() == second->session_token();
+}
+
+}  // namespace
+
+uint64_t get_majority_value(std::array<uint64_t, kShelfCount> values) {
+  std::ranges::sort(values, std::greater());
+  return values[kShelfMajority - 1];
+}
+
+Mailbox::Mailbox(Clock& clock, const PoolLocator& pool, ShelfClients& shelves,
+                 JournalRegion& journal, proto::Reservation reservation, Callbacks callbacks)
+    : pool_(pool),
+      journal_(journal),
+      callbacks_(std::move(callbacks)),
+      condition_(clock),
+      reservation_(shelves, assign_next_epoch(std::move(reservation), shelves),
+                   {.on_shelf_change = [this](size_t index) { handle_shelf_change(index); },
+                    .on_conflict = [this](const Error& error) { callbacks_.on_failure(error); }}),
+      heartbeat_timer_(clock, pool.get_settings().detection.heartbeat_interval,
+                       [this] { send_heartbeat(); }) {}
+
+Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
+  const Settings::Detection& settings = pool_.get_settings().detection;
+  ShelfStates states;
+  Result<MailboxQuorum> quorum;
+  const auto has_quorum = [&] {
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      states[index] = reservation_.get_shelf_state(index);
+    }
+    quorum = find_mailbox_quorum(pool_, states, journal_.get_shelf_versions());
+    return quorum.has_value();
+  };
+  co_await condition_.wait_until(has_quorum, settings.shelf_timeout);
+  // The record that the caller has read may be on the slowest shelf only.
+  co_await condition_.wait_until(
+      [&] { return !has_quorum() || quorum->record.epoch() >= observed_epoch; },
+      settings.heartbeat_interval);
+  if (!quorum) co_return forward_error(quorum);
+  const Status status = co_await confirm_reservations(quorum->voters);
+  if (!status) {
+    record_probe("mailbox.reservation_lost_before_adoption");
+    co_return status;
+  }
+
+  record_ = std::move(quorum->record);
+  adopted_version_ = get_record_version(record_);
+  record_.mutable_log_disk_ids()->Resize(kShelfCount, 0);
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (record_.epoch() == 0) record_log_disk_id(index);
+    if (const auto& state = reservation_.get_shelf_state(index)) {
+      update_known_versions(journal_.get_shelf_versions(), index, decode_mailbox_record(*state));
+    }
+  }
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (quorum->voters[index] &&
+        is_same_session(states[index], reservation_.get_shelf_state(index))) {
+      reservation_.grant_vote(index);
+    }
+    handle_shelf_change(index);
+  }
+  co_return Status();
+}
+
+// The reserve replies arrived at different times, and the first shelf may since have lost its disks
+// and been repaired by the former owner. Two reservations that held at one instant prevent that: a
+// repair needs both other shelves.
+Task<Status> Mailbox::confirm_reservations(std::bitset<kShelfCount> voters) {
+  struct Counters {
+    size_t reply_count = 0;
+    size_t confirmation_count = 0;
+  };
+  const auto counters = std::make_shared<Counters>();
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (!voters[index]) continue;
+    reservation_.send_request(index, {.opcode = ShelfOpcode::kCheckReservation}, {},
+                              [this, counters](const Result<ByteSpan>& reply) {
+                                ++counters->reply_count;
+                                if (reply) ++counters->confirmation_count;
+                                condition_.notify_all();
+                              });
+  }
+  co_await condition_.wait_until([&] {
+    return counters->confirmation_count >= kShelfMajority ||
+           counters->reply_count == voters.count();
+  });
+  if (counters->confirmation_count >= kShelfMajority) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable, "a shelf failed while the pool was being reserved");
+}
+
+void Mailbox::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> change) {
+  change(record_);
+  record_.set_epoch(reservation_.get_epoch());
+  record_.set_version(record_.version() + 1);
+  record_.clear_shelf_versions();
+  for (const RecordVersion& known : journal_.get_shelf_versions()) {
+    proto::RecordVersion& entry = *record_.add_shelf_versions();
+    entry.set_epoch(known.epoch);
+    entry.set_version(known.version);
+  }
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    auto& repair = repairs_[index];
+    // A boundary of this epoch was appended after recovery had found the journal's true end.
+    if (repair && !repair->record_version && record_.checkpoint().epoch() == record_.epoch() &&
+        record_.checkpoint().offset() > repair->journal_offset) {
+      repair->record_version = record_.version();
+      record_log_disk_id(index);
+    }
+  }
+  record_.SerializeToString(&encoded_record_);
+  writes_.latest = record_.version();
+  send_broadcast(writes_);
+}
+
+Task<> Mailbox::wait_until_durable() {
+  const uint64_t version = writes_.latest;
+  co_await condition_.wait_until([&] { return writes_.confirmed >= version; });
+}
+
+Task<> Mailbox::wait_until_majority_answers() {
+  while (true) {
+    const Status status = co_await confirm_reservations(std::bitset<kShelfCount>().set());
+    if (status) co_return;
+    co_await condition_.wait(pool_.get_settings().detection.heartbeat_interval);
+  }
+}
+
+void Mailbox::start_check(uint64_t check_id) {
+  checks_.latest = check_id;
+  send_broadcast(checks_);
+}
+
+void Mailbox::handle_shelf_change(size_t shelf_index) {
+  condition_.notify_all();
+  if (!adopted_version_) return;
+  repairs_[shelf_index].reset();
+  const auto& state = reservation_.get_shelf_state(shelf_index);
+  if (state && !reservation_.is_voting(shelf_index)) evaluate_reserved_shelf(shelf_index, *state);
+  const uint64_t log_disk_id = reservation_.get_log_disk_id(shelf_index);
+  const bool has_new_log_disk =
+      log_disk_id != 0 && !is_log_disk_valid(record_, shelf_index, log_disk_id);
+  if (state && (!reservation_.is_voting(shelf_index) || has_new_log_disk)) {
+    record_probe("mailbox.repair_started");
+    const JournalPosition& head = journal_.get_ring().get_head();
+    repairs_[shelf_index] = {.journal_offset =
+                                 head.epoch == reservation_.get_epoch() ? head.offset : 0};
+  }
+  send_broadcast(writes_);
+  send_broadcast(checks_);
+  callbacks_.on_shelf_change(shelf_index);
+}
+
+void Mailbox::evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfState& state) {
+  const proto::MailboxRecord record = decode_mailbox_record(state);
+  const RecordVersion held_version = get_record_version(record);
+  // A shelf of the adopting majority may have lost its reservation since, in which case this record
+  // could have reached a majority unseen.
+  if (writes_.confirmed == 0 && held_version > adopted_version_ &&
+      held_version.epoch != reservation_.get_epoch()) {
+    record_probe("mailbox.late_newer_record");
+    callbacks_.on_failure({.code = ErrorCode::kReservationConflict,
+                           .message = "a slower shelf holds a newer mailbox record"});
+    return;
+  }
+  if (held_version.version != 0 && held_version >= journal_.get_shelf_versions()[shelf_index]) {
+    reservation_.grant_vote(shelf_index);
+  }
+}
+
+void Mailbox::record_log_disk_id(size_t shelf_index) {
+  record_.set_log_disk_ids(static_cast<int>(shelf_index),
+                           reservation_.get_log_disk_id(shelf_index));
+}
+
+void Mailbox::send_broadcast(Broadcast& broadcast) {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (broadcast.acknowledged[index] < broadcast.latest) send_broadcast_request(broadcast, index);
+  }
+}
+
+void Mailbox::send_broadcast_request(Broadcast& broadcast, size_t shelf_index) {
+  if (broadcast.is_pending[shelf_index] || !reservation_.is_voting(shelf_index)) return;
+  broadcast.is_pending[shelf_index] = true;
+  const bool is_write = &broadcast == &writes_;
+  const std::array payload{is_write ? view_as_bytes(encoded_record_) : ByteSpan()};
+  reservation_.send_request(
+      shelf_index,
+      {.opcode = is_write ? ShelfOpcode::kWriteMailbox : ShelfOpcode::kCheckReservation}, payload,
+      [this, &broadcast, shelf_index, number = broadcast.latest](const Result<ByteSpan>& reply) {
+        broadcast.is_pending[shelf_index] = false;
+        if (reply) {
+          handle_acknowledgement(broadcast, shelf_index, number);
+        } else {
+          reservation_.fail_shelf(shelf_index, reply.error());
+        }
+        send_broadcast(broadcast);
+      });
+}
+
+void Mailbox::handle_acknowledgement(Broadcast& broadcast, size_t shelf_index, uint64_t number) {
+  broadcast.acknowledged[shelf_index] = number;
+  const uint64_t previous =
+      std::exchange(broadcast.confirmed, get_majority_value(broadcast.acknowledged));
+  if (&broadcast == &writes_) {
+    journal_.get_shelf_versions()[shelf_index] = {.epoch = reservation_.get_epoch(),
+                                                  .version = number};
+    grant_votes_to_repaired_shelves();
+    condition_.notify_all();
+  } else if (broadcast.confirmed != previous) {
+    callbacks_.on_check_confirmed();
+  }
+}
+
+void Mailbox::grant_votes_to_repaired_shelves() {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    const auto& repair = repairs_[index];
+    if (!repair || !repair->record_version || writes_.confirmed < repair->record_version) continue;
+    record_probe("mailbox.repair_finished");
+    reservation_.grant_vote(index);
+    handle_shelf_change(index);
+  }
+}
+
+void Mailbox::send_heartbeat() {
+  for (size_t index = 0; index < kShelfCount; ++index) send_broadcast_request(checks_, index);
+}
+
+}  // namespace pairstore

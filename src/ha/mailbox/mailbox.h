@@ -1,0 +1,93 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "ha/mailbox/mailbox_quorum.h"
+#include "runtime/condition.h"
+#include "shelf/client/shelf_reservation.h"
+
+namespace pairstore {
+
+// Returns the highest value that a majority of the shelves has reached.
+uint64_t get_majority_value(std::array<uint64_t, kShelfCount> values);
+
+// A pool's mailbox as held under one epoch: the proposer of single-register Paxos. It also sends
+// the mailbox heartbeat, and returns repaired shelves to the vote.
+class Mailbox {
+ public:
+  struct Callbacks {
+    // The shelf's reservation or its right to vote has changed.
+    Callback<size_t /*shelf_index*/> on_shelf_change;
+    Callback<> on_check_confirmed;
+    // The epoch is over.
+    Callback<const Error&> on_failure;
+  };
+
+  // Starts to reserve an epoch higher than any that the shelf clients have seen.
+  Mailbox(Clock& clock, const PoolLocator& pool, ShelfClients& shelves, JournalRegion& journal,
+          proto::Reservation reservation, Callbacks callbacks);
+
+  // The prepare phase: waits for a reserved majority and adopts its newest record.
+  Task<Status> adopt_record(Epoch observed_epoch);
+
+  // The last record adopted or written, which may not have a majority yet.
+  [[nodiscard]] const proto::MailboxRecord& get_record() const { return record_; }
+  // The accept phase: changes the record and starts to write it.
+  void update_record(absl::FunctionRef<void(proto::MailboxRecord&)> change);
+  // Waits until the record, as of this call, or a later one has a majority.
+  Task<> wait_until_durable();
+  // Resumes once two shelves have answered a request that was sent after this call.
+  Task<> wait_until_majority_answers();
+
+  // Starts an ownership check on the shelves. check_id must not decrease.
+  void start_check(uint64_t check_id);
+  [[nodiscard]] uint64_t get_confirmed_check_id() const { return checks_.confirmed; }
+
+  // True if the shelf or its log disk has lost writes, and waits for a checkpoint.
+  [[nodiscard]] bool is_repairing(size_t shelf_index) const {
+    return repairs_[shelf_index].has_value();
+  }
+  [[nodiscard]] ShelfReservation& get_reservation() { return reservation_; }
+
+ private:
+  // Spreads an increasing number to the voting shelves, with one request outstanding at each.
+  struct Broadcast {
+    uint64_t latest = 0;
+    uint64_t confirmed = 0;
+    std::array<uint64_t, kShelfCount> acknowledged{};
+    std::bitset<kShelfCount> is_pending;
+  };
+
+  Task<Status> confirm_reservations(std::bitset<kShelfCount> voters);
+  void handle_shelf_change(size_t shelf_index);
+  void evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfState& state);
+  void record_log_disk_id(size_t shelf_index);
+  void send_broadcast(Broadcast& broadcast);
+  void send_broadcast_request(Broadcast& broadcast, size_t shelf_index);
+  void handle_acknowledgement(Broadcast& broadcast, size_t shelf_index, uint64_t number);
+  void grant_votes_to_repaired_shelves();
+  void send_heartbeat();
+
+  PoolLocator pool_;
+  JournalRegion& journal_;
+  Callbacks callbacks_;
+  proto::MailboxRecord record_;
+  std::string encoded_record_;
+  std::optional<RecordVersion> adopted_version_;
+  Broadcast writes_;  // Of record versions.
+  Broadcast checks_;
+
+  // A shelf or log disk that has lost writes counts again once a checkpoint past journal_offset has
+  // a majority.
+  struct Repair {
+    uint64_t journal_offset;
+    std::optional<uint64_t> record_version;  // The first record with such a checkpoint.
+  };
+  std::array<std::optional<Repair>, kShelfCount> repairs_;
+
+  Condition condition_;
+  ShelfReservation reservation_;
+  PeriodicTimer heartbeat_timer_;
+};
+
+}  // namespace pairstore

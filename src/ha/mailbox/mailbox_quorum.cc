@@ -1,0 +1,105 @@
+#include "ha/mailbox/mailbox_quorum.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "config/topology.h"
+#include "protocol/frame.h"
+
+namespace pairstore {
+namespace {
+
+uint64_t get_journal_capacity(const PoolLocator& pool) {
+  return pool.get_pair().get_journal_region_size() - kBlockSize;
+}
+
+proto::MailboxRecord make_initial_record(const PoolLocator& pool) {
+  proto::MailboxRecord record;
+  record.set_format_version(kMailboxFormatVersion);
+  record.set_home_owner(get_home_owner(pool));
+  record.set_current_owner(get_home_owner(pool));
+  record.set_journal_capacity_bytes(get_journal_capacity(pool));
+  return record;
+}
+
+Status check_compatibility(const PoolLocator& pool, const proto::MailboxRecord& record) {
+  if (record.format_version() != kMailboxFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the mailbox has format version {}, but this release reads version {}",
+                      record.format_version(), kMailboxFormatVersion);
+  }
+  if (record.home_owner() != get_home_owner(pool) ||
+      record.journal_capacity_bytes() != get_journal_capacity(pool)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the pool was created with home owner {} and a journal ring of {} bytes, but "
+                      "the cluster file gives {} and {}; restore the cluster file",
+                      record.home_owner(), record.journal_capacity_bytes(), get_home_owner(pool),
+                      get_journal_capacity(pool));
+  }
+  return {};
+}
+
+std::string describe_missing_voters(const PoolLocator& pool, const ShelfStates& states,
+                                    std::bitset<kShelfCount> voters) {
+  std::string description;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (voters[index]) continue;
+    description += fmt::format("{}{} is {}", description.empty() ? "" : ", ",
+                               pool.get_pair().shelves[index].name,
+                               states[index] ? "empty or rolled back" : "unreachable");
+  }
+  return description;
+}
+
+}  // namespace
+
+proto::MailboxRecord decode_mailbox_record(const proto::ShelfState& state) {
+  return parse_message<proto::MailboxRecord>(view_as_bytes(state.mailbox_record()))
+      .value_or(proto::MailboxRecord());
+}
+
+Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfStates& states,
+                                          ShelfVersions known_versions) {
+  MailboxQuorum quorum{.record = make_initial_record(pool)};
+  ShelfVersions held_versions;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    const auto& state = states[index];
+    if (!state) continue;
+    proto::MailboxRecord record = decode_mailbox_record(*state);
+    held_versions[index] = get_record_version(record);
+    update_known_versions(known_versions, index, record);
+    if (held_versions[index] > get_record_version(quorum.record)) quorum.record = std::move(record);
+  }
+
+  // Creating a pool can be interrupted with the record on one shelf only. Empty shelves vote if all
+  // three answer and none is known to have lost anything.
+  const bool is_new_pool =
+      std::ranges::all_of(states, [](const auto& state) { return state.has_value(); }) &&
+      held_versions == known_versions && quorum.record.committed().lsn() == 0;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    const bool is_rolled_back = held_versions[index] < known_versions[index];
+    if (states[index] && is_rolled_back) record_probe("mailbox.shelf_lost_writes");
+    quorum.voters[index] = is_new_pool || (held_versions[index].version != 0 && !is_rolled_back);
+  }
+  if (quorum.voters.count() < kShelfMajority) {
+    return make_error(ErrorCode::kUnavailable, "no shelf majority: {}",
+                      describe_missing_voters(pool, states, quorum.voters));
+  }
+  if (const Status status = check_compatibility(pool, quorum.record); !status) {
+    return forward_error(status);
+  }
+  return quorum;
+}
+
+void update_known_versions(ShelfVersions& known_versions, size_t shelf_index,
+                           const proto::MailboxRecord& record) {
+  known_versions[shelf_index] = std::max(known_versions[shelf_index], get_record_version(record));
+  auto* known = known_versions.begin();
+  for (const proto::RecordVersion& reported : record.shelf_versions()) {
+    if (known == known_versions.end()) break;
+    *known = std::max(*known, {.epoch = reported.epoch(), .version = reported.version()});
+    ++known;
+  }
+}
+
+}  // namespace pairstore

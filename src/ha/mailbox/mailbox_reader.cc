@@ -1,0 +1,101 @@
+#include "ha/mailbox/mailbox_reader.h"
+
+#include <algorithm>
+
+namespace pairstore {
+namespace {
+
+// Bounds the requests that accumulate at a slow shelf.
+constexpr size_t kMaxPendingCount = 64;
+
+struct ReadRound {
+  ShelfStates states;
+  size_t pending_count = 0;
+};
+
+}  // namespace
+
+MailboxReader::MailboxReader(Clock& clock, const PoolLocator& pool, ShelfClients& shelves,
+                             ShelfVersions& known_versions)
+    : pool_(pool),
+      shelves_(shelves),
+      known_versions_(known_versions),
+      reply_condition_(clock),
+      tick_timer_(clock, pool.get_settings().detection.heartbeat_interval, [this] {
+        for (ShelfView& view : views_) {
+          view.heartbeat_silence.add_tick(pool_.get_settings().detection.heartbeat_interval);
+        }
+      }) {}
+
+Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
+  const ShelfVersions versions_before_read = known_versions_;
+  const auto round = std::make_shared<ReadRound>();
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    ShelfClient& shelf = *shelves_[index];
+    if ((!shelf.is_connected() && !shelf.is_starting()) ||
+        views_[index].pending_count >= kMaxPendingCount) {
+      handle_reply(index, std::nullopt);
+      continue;
+    }
+    ++views_[index].pending_count;
+    ++round->pending_count;
+    shelf.send_request({.opcode = ShelfOpcode::kInspect}, {},
+                       [this, round, index](const Result<ByteSpan>& reply) {
+                         --views_[index].pending_count;
+                         --round->pending_count;
+                         if (reply) round->states[index] = parse_message<proto::ShelfState>(*reply);
+                         handle_reply(index, round->states[index]);
+                         reply_condition_.notify_all();
+                       });
+  }
+
+  while (true) {
+    Result<MailboxQuorum> quorum = find_mailbox_quorum(pool_, round->states, versions_before_read);
+    if (quorum) co_return find_newest_record(std::move(quorum->record));
+    if (round->pending_count == 0) co_return forward_error(quorum);
+    co_await reply_condition_.wait();
+  }
+}
+
+bool MailboxReader::is_owner_silent() const {
+  return std::cmp_greater_equal(std::ranges::count(views_, true, &ShelfView::is_owner_silent),
+                                kShelfMajority);
+}
+
+bool MailboxReader::has_seen_heartbeat(const proto::MailboxRecord& record) const {
+  const auto has_owner_heartbeat = [&record](const ShelfView& view) {
+    return view.state && view.has_seen_heartbeat &&
+           view.state->reservation().epoch() == record.epoch() &&
+           view.state->reservation().holder() == record.current_owner();
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(views_, has_owner_heartbeat), kShelfMajority);
+}
+
+// Includes the slowest shelf's reply to an earlier read. Otherwise two controllers whose fastest
+// majorities differ could each wait forever for the other.
+proto::MailboxRecord MailboxReader::find_newest_record(proto::MailboxRecord newest) const {
+  for (const ShelfView& view : views_) {
+    if (view.state && get_record_version(view.record) > get_record_version(newest))
+      newest = view.record;
+  }
+  return newest;
+}
+
+void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfState> state) {
+  ShelfView& view = views_[shelf_index];
+  if (!state || !view.state || state->heartbeat_count() != view.state->heartbeat_count()) {
+    view.heartbeat_silence.record_activity();
+  }
+  view.has_seen_heartbeat =
+      state && view.state && state->reservation().epoch() == view.state->reservation().epoch() &&
+      (view.has_seen_heartbeat || state->heartbeat_count() > view.state->heartbeat_count());
+  view.is_owner_silent =
+      view.heartbeat_silence.has_exceeded(pool_.get_settings().detection.peer_timeout);
+  if (state) {
+    view.record = decode_mailbox_record(*state);
+    update_known_versions(known_versions_, shelf_index, view.record);
+  }
+  view.state = std::move(state);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "base/task.h"
+#include "ha/mailbox/mailbox_quorum.h"
+#include "runtime/condition.h"
+#include "shelf/client/shelf_client.h"
+
+namespace pairstore {
+
+// Reads a pool's mailbox without reserving it, and follows the owner's mailbox heartbeat. It must
+// be destroyed together with the shelf clients.
+class MailboxReader {
+ public:
+  MailboxReader(Clock& clock, const PoolLocator& pool, ShelfClients& shelves,
+                ShelfVersions& known_versions);
+
+  // Returns a record at least as new as any that had a majority when the call began. It may lack a
+  // majority itself, so acting on it is safe only where acting on an older one would be.
+  Task<Result<proto::MailboxRecord>> read_record();
+
+  // True if the reads show no heartbeat on a shelf majority for detection.peer_timeout.
+  [[nodiscard]] bool is_owner_silent() const;
+  // True if, between two reads, the owner in record has sent a heartbeat to a shelf majority.
+  [[nodiscard]] bool has_seen_heartbeat(const proto::MailboxRecord& record) const;
+  // The last reply of the shelf, or nullopt if the last request failed.
+  [[nodiscard]] const std::optional<proto::ShelfState>& get_shelf_state(size_t shelf_index) const {
+    return views_[shelf_index].state;
+  }
+
+ private:
+  struct ShelfView {
+    std::optional<proto::ShelfState> state;
+    proto::MailboxRecord record;  // Decoded from state.
+    size_t pending_count = 0;
+    SilenceDetector heartbeat_silence;
+    bool is_owner_silent = false;
+    bool has_seen_heartbeat = false;  // Under the reservation in state.
+  };
+
+  [[nodiscard]] proto::MailboxRecord find_newest_record(proto::MailboxRecord newest) const;
+  void handle_reply(size_t shelf_index, std::optional<proto::ShelfState> state);
+
+  PoolLocator pool_;
+  ShelfClients& shelves_;
+  ShelfVersions& known_versions_;
+  std::array<ShelfView, kShelfCount> views_;
+  Condition reply_condition_;
+  PeriodicTimer tick_timer_;
+};
+
+}  // namespace pairstore

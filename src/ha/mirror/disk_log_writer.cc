@@ -1,0 +1,157 @@
+#include "ha/mirror/disk_log_writer.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "ha/mailbox/mailbox.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kMaxOutstandingGroupCount = 2;
+constexpr size_t kMaxWritesPerShelf = 8;
+constexpr Duration kMinLagCheckInterval = std::chrono::milliseconds(10);
+constexpr Duration kHedgeDuration = std::chrono::milliseconds(500);
+
+}  // namespace
+
+DiskLogWriter::DiskLogWriter(Clock& clock, JournalRing& ring, ShelfReservation& reservation,
+                             Logger logger, Callback<> on_progress)
+    : clock_(clock),
+      ring_(ring),
+      reservation_(reservation),
+      logger_(std::move(logger)),
+      on_progress_(std::move(on_progress)),
+      spare_shelf_index_(reservation.get_epoch() % kShelfCount),
+      write_latency_(kMinLagCheckInterval),
+      lag_timer_(clock.create_timer([this] { check_for_lagging_shelf(); })) {}
+
+void DiskLogWriter::start(uint64_t start_offset) {
+  is_running_ = true;
+  start_offset_ = durable_offset_ = start_offset;
+  end_offset_ = align_down(start_offset, kBlockSize);
+  group_end_offsets_.clear();
+}
+
+void DiskLogWriter::write_group() {
+  if (!is_running_ || ring_.get_head().offset == std::max(start_offset_, end_offset_) ||
+      group_end_offsets_.size() >= kMaxOutstandingGroupCount) {
+    return;
+  }
+  ring_.pad_to_block(reservation_.get_epoch());
+  end_offset_ = ring_.get_head().offset;
+  group_end_offsets_.push_back(end_offset_);
+  send_writes_to_all();
+  if (!lag_timer_->is_pending()) lag_timer_->start(write_latency_.get_timeout());
+}
+
+void DiskLogWriter::retry_failed_writes() {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    ShelfLog& log = shelf_logs_[index];
+    if (log.has_failed && log.pending_count == 0) log = {.durable_offset = log.durable_offset};
+  }
+  send_writes_to_all();
+}
+
+void DiskLogWriter::handle_shelf_change(size_t shelf_index) {
+  // The shelf may have restarted with another log disk.
+  shelf_logs_[shelf_index].durable_offset = 0;
+  shelf_logs_[shelf_index].has_failed = true;
+  retry_failed_writes();
+}
+
+bool DiskLogWriter::is_writable(size_t shelf_index) const {
+  return !shelf_logs_[shelf_index].has_failed && reservation_.is_voting(shelf_index);
+}
+
+bool DiskLogWriter::is_spare_needed() const {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (index != spare_shelf_index_ && (!is_writable(index) || is_failing_[index])) return true;
+  }
+  return hedge_end_time_.has_value();
+}
+
+// Slowness of all shelves at once is no reason to add the spare's writes to their load.
+void DiskLogWriter::check_for_lagging_shelf() {
+  const auto [slowest, fastest] =
+      std::ranges::minmax_element(shelf_logs_, {}, &ShelfLog::durable_offset);
+  if (durable_offset_ < std::exchange(leading_offset_, fastest->durable_offset)) {
+    record_probe("disk_log.hedged");
+    hedge_end_time_ = clock_.get_time() + kHedgeDuration;
+  } else if (hedge_end_time_ && clock_.get_time() >= hedge_end_time_) {
+    hedge_end_time_.reset();
+    spare_shelf_index_ = static_cast<size_t>(slowest - shelf_logs_.begin());
+  }
+  send_writes_to_all();
+  if (is_running_ && !group_end_offsets_.empty()) lag_timer_->start(write_latency_.get_timeout());
+}
+
+void DiskLogWriter::send_writes_to_all() {
+  for (size_t index = 0; index < kShelfCount; ++index) send_writes(index);
+}
+
+void DiskLogWriter::send_writes(size_t shelf_index) {
+  if (!is_running_ || !is_writable(shelf_index)) return;
+  if (shelf_index == spare_shelf_index_ && !is_spare_needed()) return;
+  ShelfLog& log = shelf_logs_[shelf_index];
+  const uint64_t first_offset =
+      align_down(std::max(start_offset_, ring_.get_tail().offset), kBlockSize);
+  if (log.durable_offset < first_offset) {
+    // A pending write of an earlier lap could land on top of a newer one.
+    if (log.pending_count > 0) return;
+    log.durable_offset = first_offset;
+  }
+
+  uint64_t offset = log.writes.empty() ? log.durable_offset : log.writes.back().end_offset;
+  while (offset < end_offset_ && log.writes.size() < kMaxWritesPerShelf) {
+    const std::array payload{
+        ring_.get_contiguous_bytes(offset, std::min(end_offset_, offset + kMaxDiskTransferSize))};
+    const ShelfRequest request{.offset = offset % ring_.get_capacity(),
+                               .disk_index = kLogDiskIndex,
+                               .opcode = ShelfOpcode::kWriteDurable};
+    offset += payload[0].size();
+    log.writes.push_back({.end_offset = offset, .start_time = clock_.get_time()});
+    ++log.pending_count;
+    reservation_.send_request(shelf_index, request, payload,
+                              [this, shelf_index, offset](const Result<ByteSpan>& reply) {
+                                handle_write_reply(shelf_index, offset, reply);
+                              });
+  }
+}
+
+void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset,
+                                       const Result<ByteSpan>& reply) {
+  ShelfLog& log = shelf_logs_[shelf_index];
+  --log.pending_count;
+  if (log.has_failed) return;
+  const bool was_failing = std::exchange(is_failing_[shelf_index], !reply);
+  if (!reply) {
+    record_probe("disk_log.write_failed");
+    if (!was_failing) logger_.log_warning("a disk log write failed: {}", reply.error().message);
+    log.has_failed = true;
+    send_writes_to_all();
+    return;
+  }
+  Write& write = *std::ranges::find(log.writes, end_offset, &Write::end_offset);
+  write.is_complete = true;
+  // Only the fastest shelf is sampled, so that a slow one does not raise its own timeout.
+  if (std::ranges::all_of(
+          shelf_logs_, [&](const ShelfLog& other) { return other.durable_offset < end_offset; })) {
+    write_latency_.add_sample(clock_.get_time() - write.start_time);
+  }
+  while (!log.writes.empty() && log.writes.front().is_complete) {
+    log.durable_offset = log.writes.front().end_offset;
+    log.writes.pop_front();
+  }
+  send_writes(shelf_index);
+
+  std::array<uint64_t, kShelfCount> offsets{};
+  std::ranges::transform(shelf_logs_, offsets.begin(), &ShelfLog::durable_offset);
+  const uint64_t majority_offset = get_majority_value(offsets);
+  if (majority_offset <= durable_offset_) return;
+  durable_offset_ = majority_offset;
+  std::erase_if(group_end_offsets_, [this](uint64_t offset) { return offset <= durable_offset_; });
+  on_progress_();
+}
+
+}  // namespace pairstore

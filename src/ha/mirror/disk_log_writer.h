@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+
+#include "journal/journal_ring.h"
+#include "runtime/latency_estimator.h"
+#include "shelf/client/shelf_reservation.h"
+
+namespace pairstore {
+
+// Copies the journal ring to the log disks, at the same offsets, with durable writes. Each shelf
+// advances at its own speed, so a slow one needs no queue: it catches up from the ring. While two
+// shelves keep pace with each other, the third is a spare and is not written.
+class DiskLogWriter {
+ public:
+  // on_progress is called when get_durable_offset() has advanced.
+  DiskLogWriter(Clock& clock, JournalRing& ring, ShelfReservation& reservation, Logger logger,
+                Callback<> on_progress);
+
+  void start(uint64_t start_offset);
+  void stop() { is_running_ = false; }
+  [[nodiscard]] bool is_running() const { return is_running_; }
+
+  // Two shelves hold every live record between start_offset and this offset.
+  [[nodiscard]] uint64_t get_durable_offset() const { return durable_offset_; }
+
+  // Pads the journal to a block boundary and writes it as one group. Does nothing while too many
+  // groups are outstanding, so that groups grow with the load and an idle log never waits.
+  void write_group();
+  // Writes again, from the journal, what a shelf has failed to write.
+  void retry_failed_writes();
+  void handle_shelf_change(size_t shelf_index);
+
+ private:
+  struct Write {
+    uint64_t end_offset;
+    TimePoint start_time;
+    bool is_complete = false;
+  };
+
+  struct ShelfLog {
+    uint64_t durable_offset = 0;
+    std::deque<Write> writes;  // After durable_offset, in order.
+    size_t pending_count = 0;
+    bool has_failed = false;  // writes is void, and no write may start until none is pending.
+  };
+
+  [[nodiscard]] bool is_writable(size_t shelf_index) const;
+  [[nodiscard]] bool is_spare_needed() const;
+  void check_for_lagging_shelf();
+  void send_writes_to_all();
+  void send_writes(size_t shelf_index);
+  void handle_write_reply(size_t shelf_index, uint64_t end_offset, const Result<ByteSpan>& reply);
+
+  Clock& clock_;
+  JournalRing& ring_;
+  ShelfReservation& reservation_;
+  Logger logger_;
+  Callback<> on_progress_;
+  bool is_running_ = false;
+  uint64_t start_offset_ = 0;
+  uint64_t end_offset_ = 0;  // Of the last group.
+  uint64_t durable_offset_ = 0;
+  std::deque<uint64_t> group_end_offsets_;  // After durable_offset_.
+  std::array<ShelfLog, kShelfCount> shelf_logs_;
+  std::array<bool, kShelfCount> is_failing_{};  // The last write failed, which has been logged.
+  size_t spare_shelf_index_;
+  std::optional<TimePoint> hedge_end_time_;  // Until then, the spare is written too.
+  // The fastest shelf's offset at the last check. A majority should have reached it by the next.
+  uint64_t leading_offset_ = 0;
+  LatencyEstimator write_latency_;
+  std::unique_ptr<Timer> lag_timer_;
+};
+
+}  // namespace pairstore

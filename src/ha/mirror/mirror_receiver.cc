@@ -1,0 +1,133 @@
+#include "ha/mirror/mirror_receiver.h"
+
+#include "base/test_hooks.h"
+#include "ha/mirror/mirror_protocol.h"
+#include "journal/position_encoding.h"
+
+namespace pairstore {
+
+MirrorReceiver::MirrorReceiver(Clock& clock, Replica& replica,
+                               std::unique_ptr<Connection> connection, Callback<> on_change)
+    : clock_(clock),
+      replica_(replica),
+      connection_(std::move(connection)),
+      on_change_(std::move(on_change)),
+      acknowledgement_timer_(clock.create_timer([this] { send_acknowledgement(); })) {
+  connection_->set_callbacks({
+      .on_frame = [this](FrameType type, ByteSpan body) { handle_frame(type, body); },
+      .on_close =
+          [this](const Error& /*error*/) {
+            is_closed_ = true;
+            on_change_();
+          },
+  });
+}
+
+Status MirrorReceiver::check_start(const proto::MailboxRecord& record) const {
+  const auto expected_state =
+      start_.is_continuation() ? proto::MIRROR_STATE_IN_SYNC : proto::MIRROR_STATE_RESYNCING;
+  if (record.epoch() != start_.epoch() || record.partner_journal_id() != start_.journal_id() ||
+      record.mirror_state() != expected_state) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the mailbox (epoch {}) does not show the mirror connection of epoch {}",
+                      record.epoch(), start_.epoch());
+  }
+  const JournalPosition start = decode_position(start_.start());
+  if (start.offset % kRecordAlignment != 0) {
+    return make_error(ErrorCode::kProtocolError, "mirror start offset {} is unaligned",
+                      start.offset);
+  }
+  if (start_.is_continuation() &&
+      (!replica_.is_indexed || replica_.journal.get_journal_id() != start_.journal_id() ||
+       replica_.get_ring().get_head() != start)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the partner's journal does not end at LSN {}", start.lsn);
+  }
+  return {};
+}
+
+Status MirrorReceiver::accept() {
+  const JournalPosition start = decode_position(start_.start());
+  if (!start_.is_continuation()) {
+    record_probe("mirror.resync_accepted");
+    replica_.is_indexed = false;
+    replica_.journal.set_journal_id(start_.journal_id());
+    replica_.get_ring().reset(start);
+    Status status = replica_.state.load_checkpoint(view_as_bytes(start_.checkpoint_metadata()));
+    if (!status) return status;
+    replica_.is_indexed = true;
+    replica_.committed = start;
+  }
+  received_offset_ = start.offset;
+  connection_->set_reading_paused(false);
+  send_acknowledgement();
+  return {};
+}
+
+void MirrorReceiver::refuse(const Error& error) {
+  record_probe("mirror.refused");
+  is_closed_ = true;
+  connection_->close_with_error(error);
+}
+
+void MirrorReceiver::handle_frame(FrameType type, ByteSpan body) {
+  const Status status = has_start_ ? handle_append(type, body) : handle_start(type, body);
+  if (!status) refuse(status.error());
+}
+
+Status MirrorReceiver::handle_start(FrameType type, ByteSpan body) {
+  auto start = parse_message<proto::MirrorStart>(body);
+  if (type != FrameType::kMirrorStart || !start) {
+    return make_error(ErrorCode::kProtocolError, "malformed MirrorStart");
+  }
+  start_ = std::move(*start);
+  has_start_ = true;
+  connection_->set_reading_paused(true);
+  on_change_();
+  return {};
+}
+
+Status MirrorReceiver::handle_append(FrameType type, ByteSpan body) {
+  JournalRing& ring = replica_.get_ring();
+  const auto append = consume_struct<MirrorAppend>(body);
+  if (type != FrameType::kMirrorAppend || !append || append->offset != received_offset_ ||
+      !replica_.state.release_checkpoint(append->checkpoint) ||
+      !ring.store_bytes(append->offset, body)) {
+    return make_error(ErrorCode::kProtocolError, "malformed mirror append at offset {}",
+                      received_offset_);
+  }
+  replica_.committed = std::max(replica_.committed, ring.get_tail());
+  received_offset_ += body.size();
+
+  auto record = ring.extend_chain(received_offset_);
+  for (; record; record = ring.extend_chain(received_offset_)) {
+    // The result belongs to the record's request. The duplicate table keeps it.
+    std::ignore = replica_.state.apply_record(*record);
+  }
+  if (record.error() == ChainEnd::kInvalid) {
+    return make_error(ErrorCode::kCorruption, "mirrored record {} is corrupt",
+                      ring.get_head().lsn + 1);
+  }
+
+  if (append->committed > replica_.committed && ring.contains(append->committed)) {
+    replica_.committed = append->committed;
+  }
+  replica_.journal.prefault_ahead_of_head();
+  check_id_ = append->check_id;
+  if (!acknowledgement_timer_->is_pending()) acknowledgement_timer_->start(Duration::zero());
+  return {};
+}
+
+void MirrorReceiver::send_acknowledgement() {
+  if (is_closed_) return;
+  // Large batches mean deep queues, which hide a wake-up.
+  constexpr uint64_t kMaxPolledBatchSize = 128 * kKiB;
+  if (received_offset_ - std::exchange(acknowledged_offset_, received_offset_) <
+      kMaxPolledBatchSize) {
+    clock_.request_polling();
+  }
+  const MirrorAck ack{.head_offset = replica_.get_ring().get_head().offset, .check_id = check_id_};
+  connection_->send_frame(FrameType::kMirrorAck, {view_struct_bytes(ack)});
+}
+
+}  // namespace pairstore

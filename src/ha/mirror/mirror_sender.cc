@@ -1,0 +1,91 @@
+#include "ha/mirror/mirror_sender.h"
+
+#include "base/test_hooks.h"
+#include "ha/mirror/mirror_protocol.h"
+
+namespace pairstore {
+namespace {
+
+// Small enough that the partner works on one frame while the next is in transit.
+constexpr uint64_t kMaxAppendSize = 128 * kKiB;
+constexpr size_t kMaxQueuedBytes = 256 * kKiB;
+
+}  // namespace
+
+MirrorSender::MirrorSender(const JournalRing& ring, std::unique_ptr<Connection> connection,
+                           const proto::MirrorStart& start, Callback<> on_change)
+    : ring_(ring),
+      connection_(std::move(connection)),
+      on_change_(std::move(on_change)),
+      start_offset_(start.start().offset()),
+      sent_offset_(start_offset_),
+      acknowledged_offset_(start_offset_) {
+  connection_->set_callbacks({
+      .on_frame = [this](FrameType type, ByteSpan body) { handle_frame(type, body); },
+      .on_close = [this](const Error& error) { fail(error); },
+      .on_drain = [this] { send_backlog(); },
+  });
+  connection_->send_message(FrameType::kMirrorStart, start);
+}
+
+void MirrorSender::send_records(uint64_t check_id, const JournalPosition& committed) {
+  if (failure_) return;
+  check_id_ = check_id;
+  committed_ = committed;
+  send_backlog();
+  if (sent_check_id_ != check_id_) send_append({});
+}
+
+void MirrorSender::handle_tick(const Settings::Detection& settings) {
+  if (failure_) return;
+  silence_.add_tick(settings.heartbeat_interval);
+  if (silence_.has_exceeded(settings.peer_timeout)) {
+    record_probe("mirror.timeout");
+    fail({.code = ErrorCode::kTimeout,
+          .message = "no acknowledgement within detection.peer_timeout"});
+  } else {
+    send_append({});
+  }
+}
+
+void MirrorSender::fail(const Error& error) {
+  if (failure_) return;
+  failure_ = error;
+  connection_.reset();
+  on_change_();
+}
+
+void MirrorSender::send_backlog() {
+  const uint64_t head_offset = ring_.get_head().offset;
+  while (sent_offset_ < head_offset && connection_->get_queued_bytes() < kMaxQueuedBytes) {
+    PAIRSTORE_CHECK(sent_offset_ >= ring_.get_tail().offset);
+    send_append(ring_.get_contiguous_bytes(sent_offset_,
+                                           std::min(head_offset, sent_offset_ + kMaxAppendSize)));
+  }
+}
+
+void MirrorSender::send_append(ByteSpan bytes) {
+  const MirrorAppend append{.offset = sent_offset_,
+                            .check_id = check_id_,
+                            .committed = committed_,
+                            .checkpoint = ring_.get_tail()};
+  connection_->send_frame(FrameType::kMirrorAppend, {view_struct_bytes(append), bytes});
+  sent_offset_ += bytes.size();
+  sent_check_id_ = check_id_;
+}
+
+void MirrorSender::handle_frame(FrameType type, ByteSpan body) {
+  const auto ack = consume_struct<MirrorAck>(body);
+  if (type != FrameType::kMirrorAck || !ack || ack->head_offset < acknowledged_offset_ ||
+      ack->head_offset > sent_offset_ || ack->check_id > sent_check_id_) {
+    fail({.code = ErrorCode::kProtocolError, .message = "malformed mirror acknowledgement"});
+    return;
+  }
+  silence_.record_activity();
+  is_accepted_ = true;
+  acknowledged_offset_ = ack->head_offset;
+  confirmed_check_id_ = ack->check_id;
+  on_change_();
+}
+
+}  // namespace pairstore

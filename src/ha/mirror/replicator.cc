@@ -1,0 +1,249 @@
+#include "ha/mirror/replicator.h"
+
+#include "base/test_hooks.h"
+#include "journal/position_encoding.h"
+
+namespace pairstore {
+namespace {
+
+constexpr uint64_t kCatchUpAllowanceBytes = kMiB;
+
+void report_committed_requests(const NodeContext& node, uint64_t begin_offset,
+                               uint64_t end_offset) {
+  for (uint64_t offset = begin_offset; offset < end_offset;) {
+    const Record record = node.replica.get_ring().get_record(offset);
+    offset = record.end.offset;
+    report_committed_request({.pool_name = node.pool.get_pool().name,
+                              .client_id = record.header.client_id,
+                              .sequence_number = record.header.sequence_number,
+                              .epoch = record.header.epoch,
+                              .lsn = record.header.lsn});
+  }
+}
+
+}  // namespace
+
+Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks callbacks)
+    : node_(node),
+      ring_(node.replica.get_ring()),
+      mailbox_(mailbox),
+      callbacks_(std::move(callbacks)),
+      disk_log_(node.runtime, ring_, mailbox.get_reservation(),
+                node.logger.make_event_logger("disk"),
+                [this] {
+                  advance_commit();
+                  request_commit();
+                }),
+      flush_timer_(node.runtime.create_timer([this] { flush_records(); })),
+      tick_timer_(node.runtime, node.get_settings().detection.heartbeat_interval,
+                  [this] { handle_tick(); }),
+      condition_(node.runtime) {
+  if (mailbox_.get_record().mirror_state() == proto::MIRROR_STATE_IN_SYNC) {
+    is_mirror_required_ = true;
+    connect_mirror(/*is_continuation=*/true);
+  } else {
+    disk_log_.start(node_.replica.committed.offset);
+  }
+  flush_timer_->start(Duration::zero());
+  task_ = run_mirror_states();
+}
+
+void Replicator::request_commit() {
+  if (!flush_timer_->is_pending()) flush_timer_->start(Duration::zero());
+}
+
+uint64_t Replicator::request_ownership_check() {
+  is_check_requested_ = true;
+  request_commit();
+  return started_check_id_ + 1;
+}
+
+uint64_t Replicator::get_confirmed_check_id() const {
+  return std::max(mailbox_.get_confirmed_check_id(),
+                  mirror_ ? mirror_->get_confirmed_check_id() : 0);
+}
+
+Task<> Replicator::commit_checkpoint(JournalPosition position, std::string store_root) {
+  update_record([&](proto::MailboxRecord& record) {
+    *record.mutable_checkpoint() = encode_position(position);
+    record.set_store_root(std::move(store_root));
+  });
+  co_await mailbox_.wait_until_durable();
+  // A partner that is catching up still needs these records.
+  is_checkpoint_waiting_ = true;
+  co_await condition_.wait_until([&] {
+    return !is_mirror_working() || mirror_->get_acknowledged_offset() >= position.offset;
+  });
+  is_checkpoint_waiting_ = false;
+}
+
+void Replicator::drop_mirror(std::string_view reason) {
+  if (mirror_) mirror_->fail({.code = ErrorCode::kUnavailable, .message = std::string(reason)});
+}
+
+void Replicator::handle_partner_change() {
+  if (const auto alert = node_.partner.get_alert()) drop_mirror(*alert);
+  condition_.notify_all();
+}
+
+Task<> Replicator::run_mirror_states() {
+  while (true) {
+    if (!mirror_) co_await resynchronize_mirror();
+    co_await condition_.wait_until([this] { return !is_mirror_working(); });
+    co_await mark_mirror_stale();
+    co_await sleep_for(node_.runtime, node_.get_settings().detection.heartbeat_interval);
+  }
+}
+
+// Returns early if the mirror fails.
+Task<> Replicator::resynchronize_mirror() {
+  co_await condition_.wait_until([this] {
+    const auto* partner = node_.partner.find_standby_status(mailbox_.get_record().epoch());
+    return partner != nullptr && partner->has_mailbox();
+  });
+  record_probe("resync.started");
+  update_record([this](proto::MailboxRecord& record) {
+    record.set_mirror_state(proto::MIRROR_STATE_RESYNCING);
+    record.set_partner_journal_id(generate_journal_id(node_.runtime));
+  });
+  co_await mailbox_.wait_until_durable();
+
+  connect_mirror(/*is_continuation=*/false);
+  co_await condition_.wait_until([this] { return !is_mirror_working() || mirror_->is_accepted(); });
+  catch_up_base_offset_ = get_committed_position().offset;
+  co_await condition_.wait_until([this] {
+    return !is_mirror_working() ||
+           mirror_->get_acknowledged_offset() >= get_committed_position().offset;
+  });
+  catch_up_base_offset_.reset();
+  if (!is_mirror_working()) co_return;
+
+  // After a restart, records that an earlier epoch acknowledged can still await their commit here.
+  record_probe("resync.caught_up");
+  is_mirror_required_ = true;
+  co_await condition_.wait_until([this] {
+    return !is_mirror_working() ||
+           mirror_->get_acknowledged_offset() >= mailbox_.get_record().committed().offset();
+  });
+  if (!is_mirror_working()) co_return;
+  update_record(
+      [](proto::MailboxRecord& record) { record.set_mirror_state(proto::MIRROR_STATE_IN_SYNC); });
+  co_await mailbox_.wait_until_durable();
+  if (!is_mirror_working()) co_return;
+
+  record_probe("resync.finished");
+  node_.logger.make_event_logger("mirror").log_info("the mirror on {} is in sync",
+                                                    node_.get_partner_name());
+  disk_log_.stop();
+  advance_commit();
+}
+
+Task<> Replicator::mark_mirror_stale() {
+  record_probe("mirror.lost");
+  const Error failure = mirror_->get_failure().value_or(Error());
+  node_.logger.make_event_logger("mirror").log_warning("lost the mirror on {}: {}",
+                                                       node_.get_partner_name(), failure.message);
+  // If this controller can send but not receive, writing stale would only prevent the takeover.
+  if (failure.code == ErrorCode::kTimeout) co_await mailbox_.wait_until_majority_answers();
+  const bool was_logging = disk_log_.is_running();
+  if (!was_logging) disk_log_.start(get_committed_position().offset);
+  if (!is_mutation_enabled(Mutation::kSkipStaleMailboxWrite)) {
+    update_record([&](proto::MailboxRecord& record) {
+      record.set_mirror_state(proto::MIRROR_STATE_STALE);
+      if (!was_logging)
+        *record.mutable_disk_log_start() = encode_position(get_committed_position());
+    });
+  }
+  mailbox_.start_check(started_check_id_);
+  request_commit();
+  co_await mailbox_.wait_until_durable();
+
+  record_probe("mirror.stale_is_durable");
+  is_mirror_required_ = false;
+  mirror_.reset();
+  advance_commit();
+  callbacks_.on_mirror_loss();
+}
+
+void Replicator::connect_mirror(bool is_continuation) {
+  proto::MirrorStart start;
+  start.set_epoch(mailbox_.get_record().epoch());
+  start.set_journal_id(mailbox_.get_record().partner_journal_id());
+  start.set_is_continuation(is_continuation);
+  *start.mutable_start() = encode_position(is_continuation ? ring_.get_head() : ring_.get_tail());
+  if (!is_continuation)
+    start.set_checkpoint_metadata(node_.replica.state.get_checkpoint_metadata());
+  mirror_ =
+      std::make_unique<MirrorSender>(ring_, node_.partner.connect_to_partner(Service::kMirror),
+                                     start, [this] { handle_mirror_change(); });
+}
+
+void Replicator::handle_mirror_change() {
+  if (!is_in_sync() || is_checkpoint_waiting_) condition_.notify_all();
+  advance_commit();
+}
+
+void Replicator::flush_records() {
+  node_.replica.journal.prefault_ahead_of_head();
+  disk_log_.write_group();
+  const JournalPosition& last_flushed =
+      flushed_positions_.empty() ? get_committed_position() : flushed_positions_.back();
+  if (ring_.get_head() != last_flushed) flushed_positions_.push_back(ring_.get_head());
+  if (std::exchange(is_check_requested_, false)) {
+    ++started_check_id_;
+    if (!is_in_sync()) mailbox_.start_check(started_check_id_);
+  }
+  if (mirror_) mirror_->send_records(started_check_id_, get_committed_position());
+  if (is_mutation_enabled(Mutation::kSkipMirrorWait)) advance_commit();
+}
+
+uint64_t Replicator::get_commit_limit() const {
+  uint64_t limit =
+      disk_log_.is_running() ? disk_log_.get_durable_offset() : ring_.get_head().offset;
+  if (is_mirror_required_) {
+    if (is_mutation_enabled(Mutation::kSkipMirrorWait)) return limit;
+    limit = std::min(limit, mirror_->get_acknowledged_offset());
+  } else if (catch_up_base_offset_ && is_mirror_working()) {
+    // Hosts get half of the link's rate, so the partner catches up under any load.
+    const uint64_t mirrored_bytes =
+        mirror_->get_acknowledged_offset() - mirror_->get_start_offset();
+    limit = std::min(limit, *catch_up_base_offset_ + kCatchUpAllowanceBytes + (mirrored_bytes / 2));
+  }
+  return limit;
+}
+
+void Replicator::advance_commit() {
+  JournalPosition& committed = node_.replica.committed;
+  const uint64_t previous_offset = committed.offset;
+  const uint64_t limit = get_commit_limit();
+  while (!flushed_positions_.empty() && flushed_positions_.front().offset <= limit) {
+    committed = flushed_positions_.front();
+    flushed_positions_.pop_front();
+  }
+  if (kHasTestHooks) report_committed_requests(node_, previous_offset, committed.offset);
+  callbacks_.on_progress();
+}
+
+void Replicator::handle_tick() {
+  disk_log_.retry_failed_writes();
+  if (mirror_) {
+    mirror_->send_records(started_check_id_, get_committed_position());
+    mirror_->handle_tick(node_.get_settings().detection);
+  }
+  // The committed position in the mailbox is what exposes a journal that was rolled back.
+  if (get_committed_position().offset > mailbox_.get_record().committed().offset()) {
+    update_record([](proto::MailboxRecord& /*record*/) {});
+  }
+}
+
+void Replicator::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> change) {
+  mailbox_.update_record([&](proto::MailboxRecord& record) {
+    if (get_committed_position().offset >= record.committed().offset()) {
+      *record.mutable_committed() = encode_position(get_committed_position());
+      record.clear_fallback();
+    }
+    change(record);
+  });
+}
+
+}  // namespace pairstore

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "ha/mailbox/mailbox.h"
+#include "ha/mirror/disk_log_writer.h"
+#include "ha/mirror/mirror_sender.h"
+#include "ha/node_context.h"
+#include "pool/replication.h"
+
+namespace pairstore {
+
+// Decides when the owner's records are committed, and moves the pool between the mirror states.
+class Replicator final : public Replication {
+ public:
+  struct Callbacks {
+    // The committed position or the confirmed check ID may have advanced.
+    Callback<> on_progress;
+    Callback<> on_mirror_loss;
+  };
+
+  // Starts in the state of the mailbox's record, which must have a majority.
+  Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks callbacks);
+
+  void request_commit() override;
+  [[nodiscard]] const JournalPosition& get_committed_position() const override {
+    return node_.replica.committed;
+  }
+  uint64_t request_ownership_check() override;
+  [[nodiscard]] uint64_t get_confirmed_check_id() const override;
+  Task<> commit_checkpoint(JournalPosition position, std::string store_root) override;
+
+  // True if in_sync has a majority and the mirror is working.
+  [[nodiscard]] bool is_in_sync() const { return !disk_log_.is_running() && is_mirror_working(); }
+  // Treats the mirror connection as failed, if there is one.
+  void drop_mirror(std::string_view reason);
+  void handle_partner_change();
+  void handle_shelf_change(size_t shelf_index) { disk_log_.handle_shelf_change(shelf_index); }
+
+ private:
+  Task<> run_mirror_states();
+  Task<> resynchronize_mirror();
+  Task<> mark_mirror_stale();
+  void connect_mirror(bool is_continuation);
+  [[nodiscard]] bool is_mirror_working() const { return mirror_ && !mirror_->get_failure(); }
+  void handle_mirror_change();
+
+  void flush_records();
+  [[nodiscard]] uint64_t get_commit_limit() const;
+  void advance_commit();
+  void handle_tick();
+  // Also raises the record's committed position.
+  void update_record(absl::FunctionRef<void(proto::MailboxRecord&)> change);
+
+  const NodeContext& node_;
+  JournalRing& ring_;
+  Mailbox& mailbox_;
+  Callbacks callbacks_;
+  DiskLogWriter disk_log_;
+  std::unique_ptr<MirrorSender> mirror_;
+  // True whenever a shelf majority could show in_sync.
+  bool is_mirror_required_ = false;
+  // While the partner catches up: the committed offset when it accepted the connection.
+  std::optional<uint64_t> catch_up_base_offset_;
+  bool is_checkpoint_waiting_ = false;
+  std::deque<JournalPosition> flushed_positions_;  // After the committed position.
+  uint64_t started_check_id_ = 0;
+  bool is_check_requested_ = false;
+  std::unique_ptr<Timer> flush_timer_;
+  PeriodicTimer tick_timer_;
+  Condition condition_;
+  Task<> task_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,1 @@
+pairstore_add_library(ha_watchdog pairstore_protocol)

@@ -1,0 +1,124 @@
+#include "ha/watchdog/watchdog.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/logger.h"
+#include "base/test_hooks.h"
+#include "config/topology.h"
+#include "ha/watchdog/report_channel.h"
+
+namespace pairstore {
+namespace {
+
+using Report = proto::WatchdogReport;
+
+class PollingWatchdog final : public Watchdog {
+ public:
+  PollingWatchdog(Runtime& runtime, ControllerMonitor& monitor, const WatchdogOptions& options,
+                  const PairConfig& pair)
+      : runtime_(runtime),
+        monitor_(monitor),
+        settings_(options.cluster->settings),
+        logger_(get_watchdog_name(pair.controllers[options.controller_index])),
+        poll_timer_(runtime.create_timer([this] { check_controller(); })),
+        last_poll_time_(runtime.get_time()) {
+    report_.set_controller(pair.controllers[options.controller_index].name);
+    for (size_t pool_index = 0; pool_index < pair.pools.size(); ++pool_index) {
+      const PoolLocator pool{options.cluster, options.pair_index, pool_index};
+      channels_.emplace_back(runtime, pool, 1 - options.controller_index, report_, logger_);
+    }
+  }
+
+  void check_controller() override {
+    poll_timer_->start(get_progress_interval(settings_));
+    const ControllerObservation observation = monitor_.observe_controller();
+    if (observation.incarnation == 0) return;
+    if (!observation.is_alive) {
+      report_state(observation.incarnation, Report::STATE_EXITED);
+      return;
+    }
+    const Duration stall_time = update_stall_times(observation);
+    const bool is_hung = stall_time >= settings_.watchdog.hang_timeout;
+    report_state(observation.incarnation, is_hung ? Report::STATE_HUNG : Report::STATE_RUNNING);
+    if (is_hung && stall_time >= settings_.watchdog.reset_timeout) {
+      reset_controller_once(observation.incarnation);
+    }
+  }
+
+  [[nodiscard]] const Report& get_report() const override { return report_; }
+
+ private:
+  struct LoopProgress {
+    std::optional<uint64_t> counter;
+    Duration stall_time{};
+  };
+
+  // Returns the longest time for which an event loop has been observed to make no progress.
+  Duration update_stall_times(const ControllerObservation& observation) {
+    // A late poll means that the watchdog was frozen, possibly together with the controller, so
+    // that time does not count against the controller.
+    const TimePoint now = runtime_.get_time();
+    const Duration observed_time =
+        std::min(now - std::exchange(last_poll_time_, now), 2 * get_progress_interval(settings_));
+
+    if (observation.incarnation != report_.incarnation()) loops_.clear();
+    loops_.resize(observation.progress_counters.size());
+    Duration longest_stall_time{};
+    for (size_t index = 0; index < loops_.size(); ++index) {
+      LoopProgress& loop = loops_[index];
+      if (loop.counter == observation.progress_counters[index]) {
+        loop.stall_time += observed_time;
+      } else {
+        loop = {.counter = observation.progress_counters[index]};
+      }
+      longest_stall_time = std::max(longest_stall_time, loop.stall_time);
+    }
+    return longest_stall_time;
+  }
+
+  void report_state(uint64_t incarnation, Report::State state) {
+    if (incarnation == report_.incarnation() && state == report_.state()) return;
+    report_.set_incarnation(incarnation);
+    report_.set_state(state);
+    for (ReportChannel& channel : channels_) channel.send_report();
+    logger_.log_info("controller incarnation {:016x} is in {}", incarnation,
+                     Report::State_Name(state));
+  }
+
+  void reset_controller_once(uint64_t incarnation) {
+    if (std::exchange(last_reset_incarnation_, incarnation) == incarnation) return;
+    record_probe("watchdog_reset");
+    logger_.log_warning("resetting the controller after {} s without progress",
+                        to_seconds(settings_.watchdog.reset_timeout));
+    monitor_.reset_controller(incarnation);
+  }
+
+  Runtime& runtime_;
+  ControllerMonitor& monitor_;
+  const Settings& settings_;
+  const Logger logger_;
+  Report report_;
+  std::deque<ReportChannel> channels_;
+  std::unique_ptr<Timer> poll_timer_;
+  TimePoint last_poll_time_;
+  std::vector<LoopProgress> loops_;
+  uint64_t last_reset_incarnation_ = 0;
+};
+
+}  // namespace
+
+Duration get_progress_interval(const Settings& settings) {
+  constexpr int kPollsPerHangTimeout = 16;
+  return settings.watchdog.hang_timeout / kPollsPerHangTimeout;
+}
+
+std::unique_ptr<Watchdog> start_watchdog(Runtime& runtime, ControllerMonitor& monitor,
+                                         const WatchdogOptions& options) {
+  auto watchdog = std::make_unique<PollingWatchdog>(runtime, monitor, options,
+                                                    options.cluster->pairs[options.pair_index]);
+  watchdog->check_controller();
+  return watchdog;
+}
+
+}  // namespace pairstore

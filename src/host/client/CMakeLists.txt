@@ -1,0 +1,1 @@
+pairstore_add_library(host_client pairstore_protocol)

@@ -1,0 +1,119 @@
+#include "host/client/cluster_client.h"
+
+#include <algorithm>
+
+#include "config/topology.h"
+#include "protocol/volume_rules.h"
+#include "runtime/condition.h"
+
+namespace pairstore {
+namespace {
+
+// After a failed lookup, only the pools are asked for this long, so that a host with many volumes
+// waits once for a frozen manager.
+constexpr Duration kLookupRetryDelay = std::chrono::seconds(10);
+constexpr Duration kCutoverPollInterval = std::chrono::milliseconds(50);
+
+struct SearchState {
+  Result<VolumeDescription> result;
+  Condition condition;
+};
+
+Task<> query_pool(std::unique_ptr<PoolClient> client, PoolLocator pool, std::string name,
+                  SearchState& search) {
+  const auto contents = co_await client->query_volumes(name);
+  if (contents && !contents->volumes().empty()) {
+    const proto::VolumeInfo& info = contents->volumes(0);
+    search.result =
+        VolumeDescription{pool, info.id(), name, info.size_bytes(), info.is_read_only()};
+  } else if (contents && !contents->moving_names().empty() && !search.result) {
+    search.result =
+        make_error(ErrorCode::kMoved,
+                   "cannot find '{}' while its volume is moving; see `pairstore move list`", name);
+  } else if (!contents && !search.result) {
+    search.result = make_error(contents.error().code, "cannot find volume '{}': {}", name,
+                               contents.error().message);
+  }
+  search.condition.notify_all();
+}
+
+}  // namespace
+
+ClusterClient::ClusterClient(Runtime& runtime, const ClusterConfig& cluster,
+                             ClusterClientOptions options)
+    : runtime_(runtime), cluster_(cluster), options_(std::move(options)) {}
+
+Task<Result<VolumeDescription>> ClusterClient::find_volume(std::string name) {
+  if (const Status status = validate_volume_or_snapshot_name(name); !status) {
+    co_return forward_error(status);
+  }
+  const TimePoint start_time = runtime_.get_time();
+  Result<VolumeDescription> volume = co_await search_cluster(name);
+  while (has_moved(volume) &&
+         runtime_.get_time() - start_time < options_.control_timeout.value_or(Duration::max())) {
+    co_await sleep_for(runtime_, kCutoverPollInterval);
+    volume = co_await search_cluster(name);
+  }
+  co_return volume;
+}
+
+Task<Result<VolumeDescription>> ClusterClient::search_cluster(std::string name) {
+  if (options_.locate_volume != nullptr && runtime_.get_time() >= next_lookup_time_) {
+    const Result<PoolLocator> pool = co_await options_.locate_volume(runtime_, cluster_, name);
+    if (pool) {
+      const std::vector pools{*pool};
+      const Result<VolumeDescription> volume = co_await search_pools(pools, name);
+      if (volume || volume.error().code != ErrorCode::kNotFound) co_return volume;
+    } else if (pool.error().code == ErrorCode::kNotFound) {
+      co_return forward_error(pool);
+    } else {
+      next_lookup_time_ = runtime_.get_time() + kLookupRetryDelay;
+    }
+  }
+  co_return co_await search_pools(list_pools(cluster_), name);
+}
+
+Task<Result<VolumeDescription>> ClusterClient::attach_volume(std::string name, AttachMode mode) {
+  Result<VolumeDescription> volume = co_await find_volume(name);
+  if (!volume && volume.error().code == ErrorCode::kNotFound &&
+      !cluster_.principal.is_administrator()) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "'{0}' does not exist or is not mapped to host '{1}'; an administrator "
+                         "maps it with 'pairstore volume map {0} {1}'",
+                         name, cluster_.principal.host_name);
+  }
+  if (volume && mode == AttachMode::kReadOnly) volume->is_read_only = true;
+  const bool is_forced = mode == AttachMode::kForced;
+  if (!volume || (volume->is_read_only && !is_forced)) co_return volume;
+  const Status status = co_await get_volume_client(*volume).attach_volume(volume->id, is_forced);
+  if (!status) co_return forward_error(status);
+  co_return volume;
+}
+
+PoolClient& ClusterClient::get_volume_client(const VolumeDescription& volume) {
+  auto& client = volume_clients_[{volume.pool.get_pool().name, volume.id}];
+  if (!client) client = create_volume_client(runtime_, pools_, volume.pool, volume.id);
+  return *client;
+}
+
+Task<Status> ClusterClient::close_sessions(Duration timeout) {
+  return pools_->close_sessions(timeout);
+}
+
+Task<Result<VolumeDescription>> ClusterClient::search_pools(std::vector<PoolLocator> pools,
+                                                            std::string name) {
+  const PoolClientOptions options{.request_timeout = options_.control_timeout,
+                                  .is_logging_enabled = false};
+  SearchState search{make_missing_volume_error(name), Condition(runtime_)};
+  std::vector<Task<>> queries;
+  queries.reserve(pools.size());
+  for (const PoolLocator& pool : pools) {
+    queries.push_back(query_pool(create_pool_client(runtime_, pool, options), pool, name, search));
+  }
+  while (!search.result && std::ranges::any_of(queries, &Task<>::is_running)) {
+    co_await search.condition.wait();
+  }
+  co_return search.result;
+}
+
+}  // namespace pairstore

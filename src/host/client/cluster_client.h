@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "host/client/volume_client.h"
+#include "pairstore/attach_mode.h"
+
+namespace pairstore {
+
+// A volume, or a snapshot with the name VOLUME@SNAPSHOT.
+struct VolumeDescription {
+  PoolLocator pool;
+  VolumeId id = 0;
+  std::string name;
+  uint64_t size_bytes = 0;
+  bool is_read_only = false;
+};
+
+struct ClusterClientOptions {
+  // How long find_volume() waits for each answer of a pool. The default outlasts a takeover.
+  std::optional<Duration> control_timeout = std::chrono::seconds(15);
+  // For the clients that get_pool_client() returns.
+  PoolClientOptions pool_options;
+  // Returns the pool of a volume, so that find_volume() need not connect to every pool.
+  Task<Result<PoolLocator>> (*locate_volume)(Clock&, const ClusterConfig&, std::string) = nullptr;
+};
+
+// A host's access to volumes by name. Not thread-safe. cluster must outlive it, and it must outlive
+// the tasks that it returns.
+class ClusterClient {
+ public:
+  ClusterClient(Runtime& runtime, const ClusterConfig& cluster, ClusterClientOptions options = {});
+
+  // Finds a volume or snapshot. If locate_volume is absent, fails or is out of date, asks every
+  // pool and returns as soon as one reports it.
+  Task<Result<VolumeDescription>> find_volume(std::string name);
+  // Finds the volume and, unless it is read-only, takes its writer claim until close_sessions().
+  Task<Result<VolumeDescription>> attach_volume(std::string name, AttachMode mode);
+
+  // Returns the client for reads and writes on pool, which is created by the first call.
+  // find_volume() uses temporary clients, and leaves no connection or session behind.
+  PoolClient& get_pool_client(const PoolLocator& pool) { return pools_->get_client(pool); }
+  // Returns a client for one volume, which follows its moves and shares the pools' sessions.
+  PoolClient& get_volume_client(const VolumeDescription& volume);
+  // Calls PoolClient::close_session() on every client that get_pool_client() has returned.
+  Task<Status> close_sessions(Duration timeout = std::chrono::seconds(2));
+
+ private:
+  Task<Result<VolumeDescription>> search_cluster(std::string name);
+  Task<Result<VolumeDescription>> search_pools(std::vector<PoolLocator> pools, std::string name);
+
+  Runtime& runtime_;
+  const ClusterConfig& cluster_;
+  ClusterClientOptions options_;
+  TimePoint next_lookup_time_ = TimePoint::min();
+  std::shared_ptr<PoolClientSet> pools_ =
+      std::make_shared<PoolClientSet>(runtime_, cluster_, options_.pool_options);
+  // The key is the pool name and the volume ID.
+  std::map<std::pair<std::string, VolumeId>, std::unique_ptr<PoolClient>> volume_clients_;
+};
+
+}  // namespace pairstore

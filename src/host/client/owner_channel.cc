@@ -1,0 +1,238 @@
+#include "host/client/owner_channel.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "config/units.h"
+#include "protocol/endpoints.h"
+
+namespace pairstore {
+namespace {
+
+constexpr int kTicksPerHostTimeout = 4;
+constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(2);
+constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(250);
+
+}  // namespace
+
+OwnerChannel::OwnerChannel(Runtime& runtime, const PoolLocator& pool, Callbacks callbacks)
+    : runtime_(runtime),
+      pool_(pool),
+      callbacks_(std::move(callbacks)),
+      host_timeout_(pool.get_settings().detection.host_timeout),
+      tick_timer_(runtime, host_timeout_ / kTicksPerHostTimeout, [this] { handle_tick(); }) {
+  for (Path& path : paths_) {
+    path.reconnect_timer = runtime.create_timer([this, &path] { reconnect_path(path); });
+  }
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    paths_[index].controller_index = index;
+    connect_path(paths_[index], index, Service::kHost);
+  }
+}
+
+void OwnerChannel::send_request(const HostRequest& request, ByteSpan payload) {
+  owner_path_->connection->send_frame(FrameType::kHostRequest,
+                                      {view_struct_bytes(request), payload});
+}
+
+void OwnerChannel::reject_reply(Error error) {
+  owner_path_->connection->close_with_error(std::move(error));
+}
+
+void OwnerChannel::close() {
+  is_closed_ = true;
+  owner_path_ = nullptr;
+  for (Path& path : paths_) {
+    path.connection.reset();
+    path.reconnect_timer->cancel();
+  }
+}
+
+std::string OwnerChannel::describe_stall() const {
+  if (owner_path_) {
+    return fmt::format("its owner {} has not answered", get_controller_name(*owner_path_));
+  }
+  for (const Path& path : paths_) {
+    if (path.announcement && !path.announcement->offline_reason().empty()) {
+      return fmt::format("it is offline: {}", path.announcement->offline_reason());
+    }
+  }
+  const auto describe_path = [this](const Path& path) {
+    const std::string& name = get_controller_name(path);
+    if (path.announcement) return fmt::format("{} is not its owner", name);
+    if (path.error) return fmt::format("{} is unreachable ({})", name, path.error->message);
+    return fmt::format("{} has not completed the handshake", name);
+  };
+  return fmt::format("{} and {}", describe_path(paths_[0]), describe_path(paths_[1]));
+}
+
+void OwnerChannel::connect_path(Path& path, size_t first_hop_index, Service service) {
+  path.connection =
+      open_connection(runtime_, runtime_, get_controller_endpoint(pool_, first_hop_index), service);
+  path.connection->set_callbacks(
+      {.on_frame = [this, &path](FrameType type, ByteSpan body) { handle_frame(path, type, body); },
+       .on_close = [this, &path](const Error& error) { handle_close(path, error); }});
+  path.connection_silence.record_activity();
+}
+
+void OwnerChannel::reconnect_path(Path& path) {
+  if (&path == &paths_[kRelayPathIndex]) {
+    update_relay();
+  } else {
+    connect_path(path, path.controller_index, Service::kHost);
+  }
+}
+
+void OwnerChannel::handle_frame(Path& path, FrameType type, ByteSpan body) {
+  path.connection_silence.record_activity();
+  path.path_silence.record_activity();
+  if (type == FrameType::kHostReply) {
+    if (const auto reply = consume_struct<HostReply>(body)) {
+      // A request that was sent on another path is resent to the owner, which answers it too.
+      if (&path != owner_path_) return;
+      committed_lsn_ = std::max(committed_lsn_, reply->committed_lsn);
+      callbacks_.on_reply(*reply, body);
+      return;
+    }
+  } else if (type == FrameType::kOwnerAnnouncement) {
+    if (auto announcement = parse_message<proto::OwnerAnnouncement>(body)) {
+      handle_announcement(path, std::move(*announcement));
+      return;
+    }
+  }
+  path.connection->close_with_error(
+      {ErrorCode::kProtocolError, fmt::format("frame of type {} and {} bytes is invalid for a host",
+                                              std::to_underlying(type), body.size())});
+}
+
+void OwnerChannel::handle_announcement(Path& path, proto::OwnerAnnouncement announcement) {
+  const bool is_new_epoch = announcement.is_owner() && announcement.epoch() > epoch_;
+  if (is_new_epoch) {
+    if (const Status status = check_new_epoch(announcement); !status) {
+      record_probe("client.data_loss");
+      report_failure(status.error());
+      return;
+    }
+    epoch_ = announcement.epoch();
+    data_generation_ = announcement.data_generation();
+  }
+  has_ever_connected_ = true;
+  path.announcement = std::move(announcement);
+  path.error.reset();
+  path.is_refused = false;
+  path.reconnect_delay = Duration::zero();
+  select_owner_path(is_new_epoch);
+}
+
+Status OwnerChannel::check_new_epoch(const proto::OwnerAnnouncement& announcement) const {
+  if (epoch_ != 0 && announcement.data_generation() != data_generation_) {
+    return make_error(ErrorCode::kDataLoss,
+                      "an operator has accepted data loss in pool {}; check the data on its "
+                      "volumes and attach them again",
+                      pool_.get_pool().name);
+  }
+  if (announcement.last_lsn() < committed_lsn_) {
+    return make_error(ErrorCode::kDataLoss,
+                      "pool {} ends at LSN {} in epoch {} but had committed LSN {}; check the data "
+                      "on its volumes and attach them again",
+                      pool_.get_pool().name, announcement.last_lsn(), announcement.epoch(),
+                      committed_lsn_);
+  }
+  return {};
+}
+
+void OwnerChannel::handle_close(Path& path, const Error& error) {
+  path.is_refused = !path.announcement && !error.is_retryable();
+  path.error = error;
+  path.connection.reset();
+  path.announcement.reset();
+  path.reconnect_delay =
+      std::clamp(2 * path.reconnect_delay, kMinReconnectDelay, kMaxReconnectDelay);
+  // The jitter spreads the handshakes of many hosts at a restarted controller.
+  const Duration half_delay = path.reconnect_delay / 2;
+  path.reconnect_timer->start(half_delay +
+                              Duration(runtime_.generate_random() % half_delay.count()));
+  if (const Status status = check_handshakes(); !status) {
+    report_failure(status.error());
+    return;
+  }
+  select_owner_path(/*is_new_epoch=*/false);
+}
+
+// One refusal is not conclusive, because one misconfigured controller must not fail the hosts of
+// its partner. It is enough only for a new client that cannot reach the partner either.
+Status OwnerChannel::check_handshakes() const {
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    const Path& path = paths_[index];
+    const Path& partner_path = paths_[1 - index];
+    if (path.is_refused &&
+        (partner_path.is_refused || (partner_path.error && !has_ever_connected_))) {
+      return make_error(path.error->code, "cannot connect to {}: {}", get_controller_name(path),
+                        path.error->message);
+    }
+  }
+  return {};
+}
+
+void OwnerChannel::handle_tick() {
+  const Duration interval = host_timeout_ / kTicksPerHostTimeout;
+  const HostRequest keepalive{.client_id = keepalive_client_id_, .opcode = HostOpcode::kKeepalive};
+  for (Path& path : paths_) {
+    path.path_silence.add_tick(interval);
+    path.connection_silence.add_tick(interval);
+    if (!path.connection) continue;
+    if (path.connection_silence.has_exceeded(host_timeout_)) {
+      handle_close(path, {ErrorCode::kTimeout,
+                          fmt::format("no answer for {}", format_duration(host_timeout_))});
+    } else if (path.announcement) {
+      path.connection->send_frame(FrameType::kHostRequest, {view_struct_bytes(keepalive)});
+    }
+  }
+  if (!is_closed_) update_relay();
+}
+
+void OwnerChannel::select_owner_path(bool is_new_epoch) {
+  auto* const found = std::ranges::find_if(paths_, [this](const Path& path) {
+    return path.announcement && path.announcement->is_owner() &&
+           path.announcement->epoch() == epoch_;
+  });
+  const Path* previous_path = std::exchange(owner_path_, found == paths_.end() ? nullptr : found);
+  update_relay();
+  if (owner_path_ && (is_new_epoch || owner_path_ != previous_path)) {
+    if (is_relayed()) record_probe("client.relayed");
+    callbacks_.on_new_owner();
+  } else if (!owner_path_ && previous_path) {
+    // The partner is about to serve. If it has just restarted, the backoff would extend the pause.
+    Path& partner_path = paths_[1 - previous_path->controller_index];
+    if (!partner_path.connection) partner_path.reconnect_timer->start(Duration::zero());
+  }
+}
+
+void OwnerChannel::update_relay() {
+  Path& relay = paths_[kRelayPathIndex];
+  if (is_relayed()) return;
+  if (owner_path_ || paths_[relay.controller_index].announcement) {
+    relay.connection.reset();
+    relay.announcement.reset();
+  }
+  if (owner_path_ || relay.connection || relay.reconnect_timer->is_pending()) return;
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    const Path& path = paths_[index];
+    const bool is_cut_off = !path.announcement && path.path_silence.has_exceeded(host_timeout_);
+    if (is_cut_off && paths_[1 - index].announcement) {
+      relay.controller_index = index;
+      connect_path(relay, 1 - index, Service::kRelay);
+    }
+  }
+}
+
+void OwnerChannel::report_failure(const Error& error) {
+  close();
+  callbacks_.on_failure(error);
+}
+
+const std::string& OwnerChannel::get_controller_name(const Path& path) const {
+  return pool_.get_pair().controllers[path.controller_index].name;
+}
+
+}  // namespace pairstore

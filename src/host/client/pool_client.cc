@@ -1,0 +1,238 @@
+#include "host/client/pool_client.h"
+
+#include "host/client/request_dispatcher.h"
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+namespace {
+
+template <typename Message>
+Result<Message> parse_reply(const Result<Bytes>& reply) {
+  if (!reply) return forward_error(reply);
+  if (auto message = parse_message<Message>(*reply)) return std::move(*message);
+  return make_error(ErrorCode::kProtocolError, "reply of {} bytes is not a valid {}", reply->size(),
+                    Message().GetTypeName());
+}
+
+// Adds the session and the control messages to a RequestDispatcher.
+class SessionClient final : public PoolClient {
+ public:
+  SessionClient(Runtime& runtime, const PoolLocator& pool, PoolClientOptions options)
+      : clock_(runtime),
+        options_(std::move(options)),
+        incarnation_(runtime.generate_random()),
+        dispatcher_(runtime, pool, options_, [this] { session_task_ = establish_session(); }),
+        session_condition_(runtime) {}
+
+  void read(VolumeId volume_id, uint64_t offset, MutableByteSpan destination,
+            Callback<Status> on_complete) override {
+    submit_block_operation({.opcode = HostOpcode::kRead,
+                            .volume_id = volume_id,
+                            .offset = offset,
+                            .length = destination.size(),
+                            .destination = destination,
+                            .on_complete = std::move(on_complete)});
+  }
+
+  void write(VolumeId volume_id, uint64_t offset, ByteSpan data,
+             Callback<Status> on_complete) override {
+    submit_block_operation({.opcode = HostOpcode::kWrite,
+                            .volume_id = volume_id,
+                            .offset = offset,
+                            .length = data.size(),
+                            .payload = data,
+                            .on_complete = std::move(on_complete)});
+  }
+
+  void zero(VolumeId volume_id, uint64_t offset, uint64_t length,
+            Callback<Status> on_complete) override {
+    submit_block_operation({.opcode = HostOpcode::kZero,
+                            .volume_id = volume_id,
+                            .offset = offset,
+                            .length = length,
+                            .on_complete = std::move(on_complete)});
+  }
+
+  void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,
+                      Callback<Result<proto::AllocationMap>> on_complete) override {
+    PAIRSTORE_CHECK(length <= kMaxMapSize);
+    const auto reply = std::make_shared<Bytes>();
+    auto on_reply = [reply, on_complete = std::move(on_complete)](const Status& status) mutable {
+      on_complete(status ? parse_reply<proto::AllocationMap>(std::move(*reply))
+                         : forward_error(status));
+    };
+    submit_block_operation({.opcode = HostOpcode::kMapAllocation,
+                            .volume_id = volume_id,
+                            .offset = offset,
+                            .length = length,
+                            .reply = reply.get(),
+                            .on_complete = std::move(on_reply)});
+  }
+
+  Task<Status> execute_command(proto::Command command) override {
+    start_session();
+    const auto reply = co_await exchange_message(HostOpcode::kCommand, command.SerializeAsString(),
+                                                 Purpose::kUserRequest);
+    co_return reply ? Status() : forward_error(reply);
+  }
+
+  Task<Result<proto::QueryResult>> query_volumes(std::string volume_name) override {
+    proto::Query query;
+    query.set_volume_name(volume_name);
+    const auto reply = co_await exchange_message(HostOpcode::kQuery, query.SerializeAsString(),
+                                                 Purpose::kSessionlessQuery);
+    co_return parse_reply<proto::QueryResult>(reply);
+  }
+
+  Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery query) override {
+    const Purpose purpose =
+        query.has_locate_volume_id() ? Purpose::kUserRequest : Purpose::kSessionlessQuery;
+    if (purpose == Purpose::kUserRequest) start_session();
+    const auto reply =
+        co_await exchange_message(HostOpcode::kMoveQuery, query.SerializeAsString(), purpose);
+    co_return parse_reply<proto::MoveQueryResult>(reply);
+  }
+
+  Task<Status> open_session() override {
+    start_session();
+    const auto is_settled = [this] { return !session_task_.is_running(); };
+    const auto wait = session_condition_.wait_until(is_settled, options_.request_timeout);
+    const bool has_settled = co_await wait;
+    if (has_settled) co_return dispatcher_.get_status();
+    co_return std::unexpected(dispatcher_.make_timeout_error(*options_.request_timeout));
+  }
+
+  Task<Status> close_session(Duration timeout) override {
+    const TimePoint deadline = clock_.get_time() + timeout;
+    bool is_idle = co_await dispatcher_.wait_until_idle(timeout);
+    // A named session stays until its successor fences it or it expires, because it is the evidence
+    // with which the pool refuses a new session to an earlier incarnation.
+    if (is_idle && dispatcher_.is_session_ready()) {
+      proto::Command command;
+      if (options_.instance_name.empty()) {
+        command.mutable_close_session()->set_keeps_claims(options_.keeps_claims);
+      } else {
+        command.mutable_access()->mutable_release_claims();
+      }
+      dispatcher_.set_session(get_statistics().client_id, /*is_ready=*/false);
+      const auto exchange =
+          exchange_message(HostOpcode::kCommand, command.SerializeAsString(), Purpose::kSession);
+      is_idle = co_await dispatcher_.wait_until_idle(deadline - clock_.get_time());
+    }
+    Status status;
+    if (!is_idle) status = std::unexpected(dispatcher_.make_timeout_error(timeout));
+    dispatcher_.fail_permanently({ErrorCode::kCancelled, "the client has been closed"});
+    co_await dispatcher_.wait_for_completions();
+    co_return status;
+  }
+
+  [[nodiscard]] PoolClientStatistics get_statistics() const override {
+    return dispatcher_.get_statistics();
+  }
+
+ private:
+  // A message that manages the session neither waits for it nor times out.
+  enum class Purpose : uint8_t { kUserRequest, kSessionlessQuery, kSession };
+
+  void submit_block_operation(Operation operation) {
+    if (const Status status =
+            validate_volume_range(operation.offset, operation.length, kMaxVolumeSize);
+        !status) {
+      dispatcher_.refuse_operation(std::move(operation), status.error());
+      return;
+    }
+    start_session();
+    dispatcher_.submit_operation(std::move(operation));
+  }
+
+  Task<Result<Bytes>> exchange_message(HostOpcode opcode, std::string message, Purpose purpose) {
+    if (message.size() > kMaxCommandSize) {
+      co_return make_error(ErrorCode::kInvalidArgument, "message has {} bytes; the limit is {}",
+                           message.size(), kMaxCommandSize);
+    }
+    // The operation shares the buffers, because it outlives this task if the task is cancelled.
+    const auto buffers = std::make_shared<std::pair<std::string, Bytes>>(message, Bytes());
+    Completion<Status> completion;
+    Operation operation{.opcode = opcode,
+                        .payload = view_as_bytes(buffers->first),
+                        .reply = &buffers->second,
+                        .needs_session = purpose == Purpose::kUserRequest,
+                        .on_complete = [buffers, callback = completion.make_callback()](
+                                           Status status) mutable { callback(std::move(status)); }};
+    if (purpose == Purpose::kSession) {
+      dispatcher_.submit_without_timeout(std::move(operation));
+    } else {
+      dispatcher_.submit_operation(std::move(operation));
+    }
+    const Status status = co_await completion;
+    // Leaves the dispatcher's call stack, so that the awaiting coroutine may destroy this client.
+    co_await sleep_for(clock_, Duration::zero());
+    if (!status) co_return forward_error(status);
+    co_return std::move(buffers->second);
+  }
+
+  void start_session() {
+    if (!std::exchange(is_session_started_, true)) session_task_ = establish_session();
+  }
+
+  Task<> establish_session() {
+    Status status = co_await open_and_fence();
+    while (!status && status.error().code == ErrorCode::kSessionExpired) {
+      status = co_await open_and_fence();
+    }
+    if (!status) dispatcher_.fail_permanently(status.error());
+    session_condition_.notify_all();
+  }
+
+  Task<Status> open_and_fence() {
+    proto::OpenSession request;
+    request.set_instance_name(options_.instance_name);
+    request.set_incarnation(incarnation_);
+    request.set_expired_client_id(
+        std::max(get_statistics().client_id, options_.last_older_client_id));
+    request.set_first_client_id(first_client_id_);
+    dispatcher_.set_session(0, /*is_ready=*/false);
+    const auto reply = co_await exchange_message(HostOpcode::kOpenSession,
+                                                 request.SerializeAsString(), Purpose::kSession);
+    const auto grant = parse_reply<proto::SessionGrant>(reply);
+    if (!grant) co_return forward_error(grant);
+    if (first_client_id_ == 0) first_client_id_ = grant->client_id();
+
+    if (!options_.instance_name.empty()) {
+      dispatcher_.set_session(grant->client_id(), /*is_ready=*/false);
+      proto::Command command;
+      command.mutable_fence_earlier_sessions();
+      const auto fence_reply = co_await exchange_message(
+          HostOpcode::kCommand, command.SerializeAsString(), Purpose::kSession);
+      if (!fence_reply) co_return forward_error(fence_reply);
+    }
+    dispatcher_.set_session(grant->client_id(), /*is_ready=*/true);
+    co_return Status();
+  }
+
+  Clock& clock_;
+  PoolClientOptions options_;
+  uint64_t incarnation_;
+  ClientId first_client_id_ = 0;
+  RequestDispatcher dispatcher_;
+  Condition session_condition_;
+  bool is_session_started_ = false;
+  Task<> session_task_;
+};
+
+}  // namespace
+
+Task<Status> PoolClient::attach_volume(VolumeId volume_id, bool is_forced) {
+  proto::Command command;
+  auto& attachment = *command.mutable_access()->mutable_attach_volume();
+  attachment.set_volume_id(volume_id);
+  attachment.set_is_forced(is_forced);
+  return execute_command(command);
+}
+
+std::unique_ptr<PoolClient> create_pool_client(Runtime& runtime, const PoolLocator& pool,
+                                               PoolClientOptions options) {
+  return std::make_unique<SessionClient>(runtime, pool, std::move(options));
+}
+
+}  // namespace pairstore

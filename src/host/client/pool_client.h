@@ -1,0 +1,84 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/task.h"
+#include "config/cluster_config.h"
+#include "protocol/host.pb.h"
+#include "runtime/runtime.h"
+
+namespace pairstore {
+
+struct PoolClientOptions {
+  // Stable across restarts of this client. If it is not empty, the client fences every earlier
+  // incarnation with the same name before it sends its first read, write or command.
+  std::string instance_name;
+  // Without a timeout a request waits until the pool answers it. A write that fails with kTimeout
+  // has an unknown outcome, but is never applied after a write that is submitted after the failure.
+  std::optional<Duration> request_timeout;
+  // Whether close_session() leaves the writer claims with the host. Not with an instance_name.
+  bool keeps_claims = false;
+  // Whether to log stalls, relaying and permanent failures.
+  bool is_logging_enabled = true;
+  // Set by a client that follows a moved volume here. A session with instance_name and a higher ID
+  // is of a newer incarnation, which has attached the volume since the move, and fences this one.
+  ClientId last_older_client_id = 0;
+};
+
+struct PoolClientStatistics {
+  ClientId client_id = 0;     // Of the current session.
+  Epoch epoch = 0;            // The highest that an owner has announced.
+  uint64_t resend_count = 0;  // Transmissions of a request ID after its first.
+  bool is_relayed = false;    // The owner is reached through its partner.
+};
+
+// The failover client of one pool. It stays connected to both controllers and resends unanswered
+// requests to each new owner, so a takeover is a delay and each write is applied once.
+//
+// Not thread-safe. Concurrent requests are applied in any order. kFenced, kDataLoss and a refused
+// handshake are permanent: every later request fails with the same error. Destroying the client
+// drops the callbacks of unfinished requests. It must outlive the tasks that it returns.
+class PoolClient {
+ public:
+  virtual ~PoolClient() = default;
+
+  // offset and the length are multiples of kSectorSize, and the length is positive. The buffer must
+  // stay valid, and data unchanged, until on_complete runs. on_complete runs from the event loop,
+  // never inside the call. It may submit requests, but must not destroy the client. A request above
+  // kMaxTransferSize (kMaxZeroSize for zero) is split at block boundaries and is not atomic. The
+  // caller bounds the number of unfinished requests.
+  virtual void read(VolumeId volume_id, uint64_t offset, MutableByteSpan destination,
+                    Callback<Status> on_complete) = 0;
+  virtual void write(VolumeId volume_id, uint64_t offset, ByteSpan data,
+                     Callback<Status> on_complete) = 0;
+  virtual void zero(VolumeId volume_id, uint64_t offset, uint64_t length,
+                    Callback<Status> on_complete) = 0;
+
+  // Reports which blocks of a range hold data. length is at most kMaxMapSize.
+  virtual void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,
+                              Callback<Result<proto::AllocationMap>> on_complete) = 0;
+
+  // A coroutine that has awaited one of these tasks may destroy the client.
+  virtual Task<Status> execute_command(proto::Command command) = 0;
+  // Takes the volume's writer claim, which the first write would otherwise do. is_forced fences the
+  // claim's holder.
+  Task<Status> attach_volume(VolumeId volume_id, bool is_forced);
+  // An empty volume_name selects every volume. Opens no session, and so fences nothing.
+  virtual Task<Result<proto::QueryResult>> query_volumes(std::string volume_name) = 0;
+  virtual Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery query) = 0;
+  // Optional: the first request that needs a session opens it.
+  virtual Task<Status> open_session() = 0;
+  // Waits for unfinished requests and then frees the session and its writer claims, within timeout
+  // in total. Requests that are still unfinished, and later ones, fail with kCancelled.
+  virtual Task<Status> close_session(Duration timeout) = 0;
+
+  [[nodiscard]] virtual PoolClientStatistics get_statistics() const = 0;
+};
+
+// Starts connecting and returns at once.
+std::unique_ptr<PoolClient> create_pool_client(Runtime& runtime, const PoolLocator& pool,
+                                               PoolClientOptions options = {});
+
+}  // namespace pairstore

@@ -1,0 +1,70 @@
+#include "host/client/pool_client_set.h"
+
+#include "config/topology.h"
+
+namespace pairstore {
+
+Result<PoolClient*> PoolClientSet::get_destination_client(
+    const proto::MoveQueryResult::Redirect& redirect) {
+  if (const auto entry = clients_.find(redirect.destination().pool_name());
+      entry != clients_.end()) {
+    return entry->second.get();
+  }
+  const Result<PoolLocator> pool = resolve_location(redirect.destination());
+  if (!pool) return forward_error(pool);
+  PoolClientOptions options = options_;
+  options.last_older_client_id = redirect.destination_client_id();
+  return &get_client(*pool, options);
+}
+
+Task<Status> PoolClientSet::close_sessions(Duration timeout) {
+  std::vector<Task<Status>> tasks;
+  tasks.reserve(clients_.size());
+  for (const auto& [name, client] : clients_) tasks.push_back(client->close_session(timeout));
+  Status first_error;
+  for (const auto& task : tasks) {
+    const Status status = co_await task;
+    if (first_error) first_error = status;
+  }
+  co_return first_error;
+}
+
+PoolClient& PoolClientSet::get_client(const PoolLocator& pool, const PoolClientOptions& options) {
+  auto& client = clients_[pool.get_pool().name];
+  if (!client) client = create_pool_client(runtime_, pool, options);
+  return *client;
+}
+
+Result<PoolLocator> PoolClientSet::resolve_location(const proto::PoolLocation& location) {
+  if (auto pool = find_pool(cluster_, location.pool_name())) return pool;
+  if (location.controllers_size() != kControllerCount || location.pool_index() > UINT16_MAX) {
+    return make_error(ErrorCode::kProtocolError, "the location of pool {} is malformed",
+                      location.pool_name());
+  }
+  PairConfig pair;
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    const auto& controller = location.controllers(static_cast<int>(index));
+    pair.controllers[index].name = controller.name();
+    pair.controllers[index].address = {controller.host(), static_cast<uint16_t>(controller.port())};
+  }
+  pair.pools.resize(location.pool_index() + 1);
+  pair.pools.back().name = location.pool_name();
+  ClusterConfig& cluster = unlisted_pools_.emplace_back(cluster_);
+  cluster.pairs = {pair};
+  return PoolLocator{.cluster = &cluster, .pool_index = location.pool_index()};
+}
+
+proto::PoolLocation make_pool_location(const PoolLocator& pool) {
+  proto::PoolLocation location;
+  location.set_pool_name(pool.get_pool().name);
+  location.set_pool_index(static_cast<uint32_t>(pool.pool_index));
+  for (const ControllerConfig& config : pool.get_pair().controllers) {
+    proto::PoolLocation::Controller& controller = *location.add_controllers();
+    controller.set_name(config.name);
+    controller.set_host(config.address.host);
+    controller.set_port(config.address.port);
+  }
+  return location;
+}
+
+}  // namespace pairstore

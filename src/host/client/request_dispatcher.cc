@@ -1,0 +1,224 @@
+#include "host/client/request_dispatcher.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "config/units.h"
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
+// Expiry scans every operation, so it runs at most this often.
+constexpr Duration kDeadlineGranularity = std::chrono::milliseconds(1);
+constexpr Duration kProgressCheckInterval = std::chrono::seconds(1);
+// Positive, so that a caller that resubmits after each failure cannot monopolize the event loop.
+constexpr Duration kCompletionDelay = std::chrono::microseconds(1);
+
+}  // namespace
+
+RequestDispatcher::RequestDispatcher(Runtime& runtime, const PoolLocator& pool,
+                                     const PoolClientOptions& options,
+                                     Callback<> on_session_expired)
+    : clock_(runtime),
+      pool_name_(pool.get_pool().name),
+      request_timeout_(options.request_timeout),
+      on_session_expired_(std::move(on_session_expired)),
+      channel_(runtime, pool,
+               {.on_new_owner = [this] { resend_requests(/*is_retry_only=*/false); },
+                .on_reply = std::bind_front(&RequestDispatcher::handle_reply, this),
+                .on_failure = std::bind_front(&RequestDispatcher::fail_permanently, this)}),
+      idle_condition_(runtime),
+      retry_timer_(runtime.create_timer([this] { resend_requests(/*is_retry_only=*/true); })),
+      deadline_timer_(runtime.create_timer([this] { expire_operations(); })),
+      completion_timer_(runtime.create_timer([this] { run_completions(); })),
+      progress_timer_(runtime, kProgressCheckInterval, [this] { check_progress(); }) {
+  if (options.is_logging_enabled) logger_.emplace("client");
+}
+
+void RequestDispatcher::submit_operation(Operation operation) {
+  if (request_timeout_) {
+    operation.deadline = clock_.get_time() + *request_timeout_;
+    if (!deadline_timer_->is_pending()) deadline_timer_->start(*request_timeout_);
+  }
+  submit_without_timeout(std::move(operation));
+}
+
+void RequestDispatcher::submit_without_timeout(Operation operation) {
+  if (!status_) {
+    refuse_operation(std::move(operation), status_.error());
+    return;
+  }
+  if (window_.is_idle()) stall_detector_.record_activity();
+  window_.add_operation(std::move(operation));
+  send_new_requests();
+}
+
+void RequestDispatcher::refuse_operation(Operation operation, Error error) {
+  window_.add_failed_operation(std::move(operation), std::move(error));
+  if (!completion_timer_->is_pending()) completion_timer_->start(kCompletionDelay);
+}
+
+void RequestDispatcher::set_session(ClientId client_id, bool is_ready) {
+  client_id_ = client_id;
+  is_session_ready_ = is_ready;
+  channel_.set_keepalive_client_id(client_id);
+  send_new_requests();
+}
+
+void RequestDispatcher::fail_permanently(const Error& error) {
+  if (!status_) return;
+  status_ = std::unexpected(error);
+  if (logger_ && error.code != ErrorCode::kCancelled) {
+    logger_->log_error("all requests to pool {} now fail: {}", pool_name_, error.message);
+  }
+  channel_.close();
+  window_.abandon_operations(TimePoint::max(), error);
+  completion_timer_->start(kCompletionDelay);
+}
+
+Task<bool> RequestDispatcher::wait_until_idle(Duration timeout) {
+  return idle_condition_.wait_until([this] { return window_.is_idle(); }, timeout);
+}
+
+Task<> RequestDispatcher::wait_for_completions() {
+  co_await sleep_for(clock_, Duration::zero());  // The caller may be inside an on_complete.
+  run_completions();
+}
+
+Error RequestDispatcher::make_timeout_error(Duration timeout) const {
+  return {ErrorCode::kTimeout,
+          fmt::format("no answer from pool {} within {}: {}; see 'pairstore status'", pool_name_,
+                      format_duration(timeout), channel_.describe_stall())};
+}
+
+PoolClientStatistics RequestDispatcher::get_statistics() const {
+  return {.client_id = client_id_,
+          .epoch = channel_.get_epoch(),
+          .resend_count = resend_count_,
+          .is_relayed = channel_.is_relayed()};
+}
+
+void RequestDispatcher::send_new_requests() {
+  if (!channel_.has_owner()) return;
+  while (Request* request = window_.issue_request(client_id_, is_session_ready_)) {
+    send_request(*request);
+  }
+}
+
+void RequestDispatcher::resend_requests(bool is_retry_only) {
+  if (!channel_.has_owner()) return;
+  for (Request& request : window_.get_requests()) {
+    if (request.is_finished || (is_retry_only && !request.needs_retry)) continue;
+    record_probe("client.resend");
+    ++resend_count_;
+    send_request(request);
+  }
+  send_new_requests();
+}
+
+void RequestDispatcher::send_request(Request& request) {
+  HostRequest header = request.header;
+  header.first_unanswered = window_.get_first_unanswered();
+  ++request.send_count;
+  request.needs_retry = false;
+  channel_.send_request(header, request.get_payload());
+  clock_.request_polling();
+}
+
+void RequestDispatcher::handle_reply(const HostReply& reply, ByteSpan payload) {
+  Request* request = window_.find_request(reply);
+  if (!request) return;
+  if (reply.status == ErrorCode::kOk) {
+    handle_success(*request, payload);
+  } else {
+    const auto message =
+        payload.empty() ? describe_error_code(reply.status) : view_as_text(payload);
+    handle_error(*request, {reply.status, std::string(message)});
+  }
+  send_new_requests();
+  run_completions();
+}
+
+void RequestDispatcher::handle_success(Request& request, ByteSpan payload) {
+  const Operation& operation = request.get_operation();
+  if (operation.opcode == HostOpcode::kRead) {
+    if (payload.size() != request.header.length) {
+      channel_.reject_reply(
+          {ErrorCode::kProtocolError, fmt::format("reply to a read of {} bytes has {} bytes",
+                                                  request.header.length, payload.size())});
+      return;
+    }
+    std::memcpy(&operation.destination[request.header.offset - operation.offset], payload.data(),
+                payload.size());
+  } else if (operation.reply) {
+    *operation.reply = copy_bytes(payload);
+  }
+  stall_detector_.record_activity();
+  window_.finish_request(request, {});
+}
+
+void RequestDispatcher::handle_error(Request& request, Error error) {
+  if (error.is_retryable()) {
+    request.needs_retry = true;
+    if (!retry_timer_->is_pending()) retry_timer_->start(kRetryDelay);
+    return;
+  }
+  stall_detector_.record_activity();
+  if (error.code == ErrorCode::kFenced) {
+    fail_permanently(error);
+  } else if (error.code == ErrorCode::kSessionExpired && request.get_operation().needs_session) {
+    handle_session_expiry(request);
+  } else {
+    window_.finish_request(request, std::unexpected(std::move(error)));
+  }
+}
+
+void RequestDispatcher::handle_session_expiry(Request& request) {
+  const ClientId expired_id = request.header.client_id;
+  // The refusal proves that one transmission was not applied. An earlier one may have been.
+  if (request.is_mutating() && request.send_count > 1) {
+    record_probe("client.expired_with_unknown_outcome");
+    window_.finish_request(
+        request, make_error(ErrorCode::kSessionExpired,
+                            "session {} in pool {} expired while the request was unanswered, so "
+                            "it may or may not have been applied; read back or repeat it",
+                            expired_id, pool_name_));
+  } else {
+    record_probe("client.reissued_after_expiry");
+    window_.reissue_request(request);
+  }
+  if (is_session_ready_ && expired_id == client_id_) on_session_expired_();
+}
+
+void RequestDispatcher::expire_operations() {
+  const TimePoint now = clock_.get_time();
+  window_.abandon_operations(now, make_timeout_error(*request_timeout_));
+  if (const TimePoint deadline = window_.find_earliest_deadline(); deadline != TimePoint::max()) {
+    deadline_timer_->start(std::max(deadline - now, kDeadlineGranularity));
+  }
+  send_new_requests();
+  run_completions();
+}
+
+void RequestDispatcher::run_completions() {
+  window_.run_completions();
+  if (window_.is_idle()) idle_condition_.notify_all();
+}
+
+void RequestDispatcher::check_progress() {
+  if (!logger_ || !status_) return;
+  if (!window_.is_idle()) stall_detector_.add_tick(kProgressCheckInterval);
+  if (stall_detector_.has_exceeded(kProgressCheckInterval) && !window_.is_idle()) {
+    const std::string reason = channel_.describe_stall();
+    if (std::exchange(logged_stall_reason_, reason) != reason) {
+      logger_->log_warning("requests to pool {} are stalled: {}", pool_name_, reason);
+    }
+  } else if (channel_.has_owner() && !std::exchange(logged_stall_reason_, {}).empty()) {
+    logger_->log_info("requests to pool {} have resumed in epoch {}{}", pool_name_,
+                      channel_.get_epoch(),
+                      channel_.is_relayed() ? ", relayed by the owner's partner" : "");
+  }
+}
+
+}  // namespace pairstore

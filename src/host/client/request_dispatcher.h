@@ -1,0 +1,71 @@
+#pragma once
+
+#include "base/logger.h"
+#include "host/client/owner_channel.h"
+#include "host/client/pool_client.h"
+#include "host/client/request_window.h"
+#include "runtime/condition.h"
+
+namespace pairstore {
+
+// Sends the requests of a RequestWindow over an OwnerChannel until each is answered, resending and
+// retrying as necessary. Its owner manages the session.
+class RequestDispatcher {
+ public:
+  // on_session_expired reports that the pool no longer knows the session that is ready.
+  RequestDispatcher(Runtime& runtime, const PoolLocator& pool, const PoolClientOptions& options,
+                    Callback<> on_session_expired);
+
+  void submit_operation(Operation operation);
+  void submit_without_timeout(Operation operation);
+  // Calls on_complete with error from the event loop.
+  void refuse_operation(Operation operation, Error error);
+  // New requests carry client_id. Those that need a session wait until is_ready.
+  void set_session(ClientId client_id, bool is_ready);
+  // Closes the connections, and fails every unfinished and every later operation with error.
+  void fail_permanently(const Error& error);
+  // Returns false if operations are still unfinished after timeout.
+  Task<bool> wait_until_idle(Duration timeout);
+  // Waits until on_complete has run for each operation that has failed so far.
+  Task<> wait_for_completions();
+
+  [[nodiscard]] const Status& get_status() const { return status_; }
+  [[nodiscard]] bool is_session_ready() const { return is_session_ready_; }
+  [[nodiscard]] Error make_timeout_error(Duration timeout) const;
+  [[nodiscard]] PoolClientStatistics get_statistics() const;
+
+ private:
+  using Request = RequestWindow::Request;
+
+  void send_new_requests();
+  void resend_requests(bool is_retry_only);
+  void send_request(Request& request);
+  void handle_reply(const HostReply& reply, ByteSpan payload);
+  void handle_success(Request& request, ByteSpan payload);
+  void handle_error(Request& request, Error error);
+  void handle_session_expiry(Request& request);
+  void expire_operations();
+  void run_completions();
+  void check_progress();
+
+  Clock& clock_;
+  std::string pool_name_;
+  std::optional<Duration> request_timeout_;
+  std::optional<Logger> logger_;
+  Callback<> on_session_expired_;
+  RequestWindow window_;
+  OwnerChannel channel_;
+  Status status_;
+  ClientId client_id_ = 0;
+  bool is_session_ready_ = false;
+  uint64_t resend_count_ = 0;
+  SilenceDetector stall_detector_;
+  std::string logged_stall_reason_;  // Empty unless a stall has been logged and has not ended.
+  Condition idle_condition_;
+  std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> deadline_timer_;
+  std::unique_ptr<Timer> completion_timer_;
+  PeriodicTimer progress_timer_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,278 @@
+#include "host/client/volume_client.h"
+
+#include "base/test_hooks.h"
+#include "host/client/request_window.h"
+#include "protocol/volume_rules.h"
+#include "runtime/condition.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kMaxUnfinishedPartCount = RequestWindow::kQueueBudget / kMaxTransferSize;
+
+class VolumeClient final : public PoolClient {
+ public:
+  VolumeClient(Clock& clock, std::shared_ptr<PoolClientSet> pools, const PoolLocator& pool,
+               VolumeId volume_id)
+      : pools_(std::move(pools)),
+        original_id_(volume_id),
+        location_{&pools_->get_client(pool), volume_id},
+        refusal_condition_(clock),
+        tracking_task_(track_location()) {}
+
+  void read(VolumeId /*volume_id*/, uint64_t offset, MutableByteSpan destination,
+            Callback<Status> on_complete) override {
+    submit_operation({.opcode = HostOpcode::kRead,
+                      .offset = offset,
+                      .destination = destination,
+                      .on_complete = std::move(on_complete)});
+  }
+
+  void write(VolumeId /*volume_id*/, uint64_t offset, ByteSpan data,
+             Callback<Status> on_complete) override {
+    submit_mutation({.opcode = HostOpcode::kWrite,
+                     .offset = offset,
+                     .length = data.size(),
+                     .payload = data,
+                     .on_complete = std::move(on_complete)});
+  }
+
+  void zero(VolumeId /*volume_id*/, uint64_t offset, uint64_t length,
+            Callback<Status> on_complete) override {
+    submit_mutation({.opcode = HostOpcode::kZero,
+                     .offset = offset,
+                     .length = length,
+                     .on_complete = std::move(on_complete)});
+  }
+
+  void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,
+                      Callback<Result<proto::AllocationMap>> on_complete) override {
+    auto on_reply = [=, this, location = location_, on_complete = std::move(on_complete)](
+                        Result<proto::AllocationMap> map) mutable {
+      if (!has_moved(map)) {
+        on_complete(std::move(map));
+        return;
+      }
+      follow_move(location,
+                  [=, this, on_complete = std::move(on_complete)](const Status& status) mutable {
+                    if (status) {
+                      map_allocation(volume_id, offset, length, std::move(on_complete));
+                    } else {
+                      on_complete(forward_error(status));
+                    }
+                  });
+    };
+    location_.client->map_allocation(location_.volume_id, offset, length, std::move(on_reply));
+  }
+
+  Task<Result<proto::QueryResult>> query_volumes(std::string volume_name) override {
+    while (true) {
+      const Location location = location_;
+      auto result = co_await location.client->query_volumes(volume_name);
+      if (!result) co_return result;
+      for (proto::VolumeInfo& volume : *result->mutable_volumes()) {
+        if (volume.id() != location.volume_id) continue;
+        volume.set_id(original_id_);
+        co_return result;
+      }
+      const Status status = co_await update_location();
+      if (!status && status.error().is_retryable()) co_return forward_error(status);
+      if (location == location_) co_return proto::QueryResult();
+    }
+  }
+
+  Task<Status> execute_command(proto::Command command) override {
+    if (command.access().has_attach_volume()) {
+      return attach_at_location(command.access().attach_volume().is_forced());
+    }
+    return location_.client->execute_command(std::move(command));
+  }
+  Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery query) override {
+    return location_.client->query_move(std::move(query));
+  }
+  Task<Status> open_session() override { return location_.client->open_session(); }
+  Task<Status> close_session(Duration timeout) override { return pools_->close_sessions(timeout); }
+  [[nodiscard]] PoolClientStatistics get_statistics() const override {
+    return location_.client->get_statistics();
+  }
+
+ private:
+  struct Location {
+    PoolClient* client = nullptr;
+    VolumeId volume_id = 0;
+
+    bool operator==(const Location&) const = default;
+  };
+
+  struct Request {
+    Operation operation;
+    Location location;  // Where it was last sent.
+  };
+  using RequestHandle = std::list<Request>::iterator;
+
+  struct SplitOperation {
+    Operation remainder;
+    size_t unfinished_count = 0;
+    Status status;
+  };
+
+  // A move can refuse some parts of a large operation after others were applied. Splitting it here
+  // keeps those from being applied again.
+  void submit_mutation(Operation&& operation) {
+    if (get_request_length(operation.opcode, operation.offset, operation.length) ==
+            operation.length ||
+        !validate_volume_range(operation.offset, operation.length, kMaxVolumeSize)) {
+      submit_operation(std::move(operation));
+    } else {
+      submit_parts(std::make_shared<SplitOperation>(std::move(operation)));
+    }
+  }
+
+  void submit_parts(const std::shared_ptr<SplitOperation>& split) {
+    const auto on_part_complete = [this, split](Status status) {
+      if (split->status) split->status = std::move(status);
+      --split->unfinished_count;
+      submit_parts(split);
+      if (split->unfinished_count == 0) split->remainder.on_complete(std::move(split->status));
+    };
+    Operation& remainder = split->remainder;
+    while (split->status && remainder.length > 0 &&
+           split->unfinished_count < kMaxUnfinishedPartCount) {
+      const uint64_t length =
+          get_request_length(remainder.opcode, remainder.offset, remainder.length);
+      const size_t payload_size = std::min(remainder.payload.size(), length);
+      ++split->unfinished_count;
+      submit_operation({.opcode = remainder.opcode,
+                        .offset = remainder.offset,
+                        .length = length,
+                        .payload = remainder.payload.first(payload_size),
+                        .on_complete = on_part_complete});
+      remainder.offset += length;
+      remainder.length -= length;
+      remainder.payload = remainder.payload.subspan(payload_size);
+    }
+  }
+
+  void submit_operation(Operation&& operation) {
+    if (unused_requests_.empty()) unused_requests_.emplace_back();
+    const auto request = unused_requests_.begin();
+    requests_.splice(requests_.end(), unused_requests_, request);
+    request->operation = std::move(operation);
+    send_request(request);
+  }
+
+  void send_request(RequestHandle request) {
+    const auto on_reply = [this, request](Status status) {
+      if (has_moved(status)) {
+        record_probe("client.request_redirected");
+        follow_move(request->location,
+                    std::bind_front(&VolumeClient::resend_request, this, request));
+      } else {
+        finish_request(request, std::move(status));
+      }
+    };
+    const auto [client, volume_id] = request->location = location_;
+    const Operation& operation = request->operation;
+    if (operation.opcode == HostOpcode::kRead) {
+      client->read(volume_id, operation.offset, operation.destination, on_reply);
+    } else if (operation.opcode == HostOpcode::kWrite) {
+      client->write(volume_id, operation.offset, operation.payload, on_reply);
+    } else {
+      client->zero(volume_id, operation.offset, operation.length, on_reply);
+    }
+  }
+
+  void resend_request(RequestHandle request, Status location_status) {
+    if (location_status) {
+      send_request(request);
+    } else {
+      finish_request(request, std::move(location_status));
+    }
+  }
+
+  void finish_request(RequestHandle request, Status status) {
+    unused_requests_.splice(unused_requests_.begin(), requests_, request);
+    std::exchange(request->operation.on_complete, nullptr)(std::move(status));
+  }
+
+  // Calls on_located once the volume's location has been checked after its last use.
+  void follow_move(Location last_used, Callback<Status> on_located) {
+    if (last_used != location_) {
+      on_located({});
+      return;
+    }
+    location_waiters_.push_back(std::move(on_located));
+    refusal_condition_.notify_all();
+  }
+
+  Task<Status> attach_at_location(bool is_forced) {
+    while (true) {
+      Status status = co_await location_.client->attach_volume(location_.volume_id, is_forced);
+      if (status) is_attached_ = true;
+      if (!has_moved(status)) co_return status;
+      status = co_await update_location();
+      if (!status) co_return status;
+    }
+  }
+
+  Task<> track_location() {
+    std::optional<Duration> check_interval = kLocationCheckInterval;
+    while (true) {
+      if (location_waiters_.empty()) co_await refusal_condition_.wait(check_interval);
+      const Status status = co_await update_location();
+      if (!status && status.error().code == ErrorCode::kNotFound) check_interval.reset();
+      for (Callback<Status>& on_located : std::exchange(location_waiters_, {})) on_located(status);
+    }
+  }
+
+  Task<Status> update_location() {
+    const Location source = location_;
+    proto::MoveQuery query;
+    query.set_locate_volume_id(source.volume_id);
+    const auto result = co_await source.client->query_move(query);
+    if (!result) co_return forward_error(result);
+    if (!result->has_redirect()) co_return Status();
+    const Result<PoolClient*> client = pools_->get_destination_client(result->redirect());
+    if (!client) co_return forward_error(client);
+
+    // The mover does the same, unless it has failed since the commit.
+    proto::Command activation;
+    activation.mutable_move()->set_move_id(result->redirect().move_id());
+    activation.mutable_move()->mutable_activate_import();
+    const Status status = co_await (*client)->execute_command(activation);
+    if (!status || location_ != source) co_return status;
+
+    // The destination may have fenced this host before this client had a session there. A fence
+    // that follows this query covers the session's client ID.
+    query.set_move_id(result->redirect().move_id());
+    query.set_locate_volume_id(result->redirect().volume_id());
+    const auto admission = co_await (*client)->query_move(query);
+    if (location_ != source) co_return Status();
+    if (!admission) co_return forward_error(admission);
+    location_ = {.client = *client, .volume_id = result->redirect().volume_id()};
+    // The writer claim has moved too. Joining it lets the end of the new session release it.
+    if (is_attached_)
+      attachment_ = location_.client->attach_volume(location_.volume_id, /*is_forced=*/false);
+    co_return status;
+  }
+
+  std::shared_ptr<PoolClientSet> pools_;
+  VolumeId original_id_;
+  Location location_;
+  std::list<Request> requests_;
+  std::list<Request> unused_requests_;  // Recycled, so that a request allocates nothing.
+  std::vector<Callback<Status>> location_waiters_;
+  Condition refusal_condition_;
+  bool is_attached_ = false;
+  Task<Status> attachment_;
+  Task<> tracking_task_;
+};
+
+}  // namespace
+
+std::unique_ptr<PoolClient> create_volume_client(Clock& clock, std::shared_ptr<PoolClientSet> pools,
+                                                 const PoolLocator& pool, VolumeId volume_id) {
+  return std::make_unique<VolumeClient>(clock, std::move(pools), pool, volume_id);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/error.h"
+#include "runtime/linux/file_descriptor.h"
+
+namespace pairstore {
+
+// The client's end of an NBD connection in its transmission phase.
+struct ExportConnection {
+  FileDescriptor socket;
+  uint64_t size_bytes = 0;
+  uint16_t export_flags = 0;
+};
+
+// Returns a blocking socket.
+Result<FileDescriptor> connect_to_gateway(const std::string& socket_path);
+
+// Runs the handshake for the only export of the gateway at socket_path. Blocks for up to 15 s.
+Result<ExportConnection> open_export_connection(const std::string& socket_path);
+
+}  // namespace pairstore

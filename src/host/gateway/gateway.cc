@@ -1,0 +1,114 @@
+#include "host/gateway/gateway.h"
+
+#include <sys/prctl.h>
+#include <sys/utsname.h>
+
+#include <filesystem>
+#include <fstream>
+#include <future>
+
+#include "base/logger.h"
+#include "host/gateway/device_attachment.h"
+#include "host/gateway/worker_group.h"
+#include "host/nbd/nbd_server.h"
+#include "runtime/process/process_environment.h"
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
+
+// Two gateways cannot listen on one path of one machine, so an equal name implies a restart.
+Result<std::string> make_instance_name(const std::string& socket_path) {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::absolute(socket_path, error);
+  if (!error) path = std::filesystem::weakly_canonical(path, error);
+  if (error) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot resolve the socket path '{}': {}",
+                      socket_path, error.message());
+  }
+  utsname system{};
+  uname(&system);
+  std::string machine_id;  // Stays empty in a container without this file.
+  std::ifstream("/etc/machine-id") >> machine_id;
+  return fmt::format("nbd:{}:{}:{}", system.nodename, machine_id, path.string());
+}
+
+void wait_for_stop_signal() {
+  while (wait_for_signal() != SignalRequest::kStop) {
+  }
+}
+
+// Serves volumes until wait_for_stop, which runs on a thread of its own, has returned.
+Status serve_volumes(std::span<const VolumeDescription> volumes, const std::string& socket_path,
+                     const std::optional<Address>& metrics_address,
+                     const std::function<Status()>& wait_for_stop,
+                     const DeviceAttachment* attachment = nullptr) {
+  const auto instance_name = make_instance_name(socket_path);
+  if (!instance_name) return forward_error(instance_name);
+  const ProcessEnvironment environment;
+  const auto runtime = UringRuntime::create();
+  if (!runtime) return forward_error(runtime);
+  const NbdLimits limits;
+  std::vector<MetricSource> metric_sources{
+      {.runtime = runtime->get(), .labels = {{"loop", "listener"}}}};
+  auto workers = start_worker_group(**runtime, volumes, *instance_name, limits, metric_sources);
+  if (!workers) return forward_error(workers);
+
+  ClusterClient handshake_client(**runtime, *volumes.front().pool.cluster);
+  std::vector<NbdExport> exports;
+  for (const VolumeDescription& volume : volumes) {
+    exports.push_back(make_export(handshake_client, volume));
+  }
+  const auto server =
+      start_nbd_server(**runtime, {.host = socket_path}, exports, limits, std::move(*workers));
+  if (!server) return forward_error(server);
+  const auto metrics_server =
+      metrics_address ? start_metrics_server(*metrics_address, metric_sources) : nullptr;
+  if (!metrics_server) return forward_error(metrics_server);
+
+  auto result = std::async(std::launch::async, [&] {
+    Status status = wait_for_stop();
+    (*runtime)->stop();
+    return status;
+  });
+  (*runtime)->run();
+  // A mounted file system would be corrupt if another host wrote before the gateway restarts.
+  const bool keeps_claims = attachment != nullptr && attachment->is_attached();
+  (*runtime)->run_task((*server)->shut_down(kShutdownTimeout, keeps_claims));
+  return result.get();
+}
+
+}  // namespace
+
+Status run_socket_gateway(std::span<const VolumeDescription> volumes,
+                          const std::string& socket_path,
+                          const std::optional<Address>& metrics_address) {
+  return serve_volumes(volumes, socket_path, metrics_address, [&]() -> Status {
+    for (const VolumeDescription& volume : volumes) {
+      Logger("nbd").log_info("serving nbd+unix:///{}?socket={}", volume.name, socket_path);
+    }
+    wait_for_stop_signal();
+    return {};
+  });
+}
+
+Status run_device_gateway(const VolumeDescription& volume, const KernelDevice& device,
+                          const std::optional<Address>& metrics_address) {
+  // Otherwise an allocation here could wait for writeback to the device. Threads inherit the flag.
+  if (prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL) != 0) {
+    return make_error(ErrorCode::kPermissionDenied, "cannot serve {}: {}; run as root",
+                      device.get_path(), describe_errno());
+  }
+  const std::string socket_path = fmt::format("/run/pairstore-{}.sock", device.get_name());
+  DeviceAttachment attachment(device, volume.name, socket_path);
+  if (Status status = attachment.check_availability(); !status) return status;
+  const auto use_device = [&] {
+    if (Status status = attachment.attach_device(); !status) return status;
+    wait_for_stop_signal();
+    return attachment.release_device();
+  };
+  return serve_volumes({&volume, 1}, socket_path, metrics_address, use_device, &attachment);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,176 @@
+#include "host/gateway/worker_group.h"
+
+#include <deque>
+#include <thread>
+
+#include "host/nbd/transmission_server.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kMaxWorkerCount = 8;
+
+// Its methods are called on the listener's event loop, and run on its own thread.
+class Worker final : public nbd::ConnectionServer {
+ public:
+  Worker(UringRuntime& listener_runtime, std::unique_ptr<UringRuntime> runtime,
+         std::span<const VolumeDescription> volumes, const std::string& instance_name,
+         const NbdLimits& limits)
+      : listener_runtime_(listener_runtime),
+        runtime_(std::move(runtime)),
+        server_(*runtime_, create_exports(volumes, instance_name), limits),
+        thread_([this] { runtime_->run(); }) {}
+
+  ~Worker() override { runtime_->stop(); }
+
+  void open_sessions() override {
+    runtime_->post([this] { server_.open_sessions(); });
+  }
+
+  Task<Status> serve_connection(std::unique_ptr<Stream> stream,
+                                nbd::NegotiatedExport negotiated) override {
+    return run_on_thread([this, detached = detach_stream(std::move(stream)), negotiated]() mutable {
+      return serve_detached_stream(std::move(detached), negotiated);
+    });
+  }
+
+  Task<> shut_down(Duration timeout, bool keeps_claims) override {
+    const auto task = run_on_thread(
+        [this, timeout, keeps_claims] { return drain_connections(timeout, keeps_claims); });
+    co_await task;
+  }
+
+  MetricSource make_metric_source(size_t worker_index) {
+    return {.runtime = runtime_.get(),
+            .labels = {{"loop", fmt::format("worker{}", worker_index)}},
+            .take_snapshot = [this] { return take_metric_snapshot(); }};
+  }
+
+ private:
+  using StartTask = std::move_only_function<Task<Status>()>;
+
+  [[nodiscard]] MetricSnapshot take_metric_snapshot() const {
+    std::map<std::string, PoolClientStatistics> totals;
+    for (const auto& [pool_name, client] : pool_clients_) {
+      const PoolClientStatistics statistics = client->get_statistics();
+      totals[pool_name].resend_count += statistics.resend_count;
+      totals[pool_name].is_relayed |= statistics.is_relayed;
+    }
+    return [totals](MetricSet& metrics) {
+      for (const auto& [pool_name, total] : totals) {
+        metrics.add_gauge("gateway_pool_relayed", "1 if the owner is reached through its partner.",
+                          total.is_relayed, {{"pool", pool_name}});
+        metrics.add_counter("gateway_resent_requests_total", "Requests sent again after a failure.",
+                            total.resend_count, {{"pool", pool_name}});
+      }
+    };
+  }
+
+  std::vector<NbdExport> create_exports(std::span<const VolumeDescription> volumes,
+                                        const std::string& instance_name) {
+    std::vector<NbdExport> exports;
+    for (const VolumeDescription& volume : volumes) {
+      const ClusterClientOptions options{
+          .pool_options = {.instance_name = fmt::format("{}:{}", instance_name, volume.name)}};
+      exports.push_back(
+          make_export(clients_.emplace_back(*runtime_, *volume.pool.cluster, options), volume));
+      pool_clients_.emplace_back(volume.pool.get_pool().name, exports.back().client);
+    }
+    return exports;
+  }
+
+  Task<Status> run_on_thread(StartTask start_task) {
+    Completion<Status> completion;
+    runtime_->post([this, start_task = std::move(start_task),
+                    on_complete = completion.make_callback()]() mutable {
+      std::erase_if(tasks_, std::not_fn(&Task<>::is_running));
+      tasks_.push_back(report_result(start_task(), std::move(on_complete)));
+    });
+    co_return co_await completion;
+  }
+
+  Task<> report_result(Task<Status> task, Callback<Status> on_complete) {
+    const Status status = co_await task;
+    listener_runtime_.post(std::bind_front(std::move(on_complete), status));
+  }
+
+  Task<Status> serve_detached_stream(DetachedStream detached, nbd::NegotiatedExport negotiated) {
+    auto stream = runtime_->adopt_stream(std::move(detached));
+    if (!stream) co_return forward_error(stream);
+    const auto transmission = server_.serve_connection(std::move(*stream), negotiated);
+    co_return co_await transmission;
+  }
+
+  Task<Status> drain_connections(Duration timeout, bool keeps_claims) {
+    co_await server_.shut_down(timeout, keeps_claims);
+    co_return Status();
+  }
+
+  UringRuntime& listener_runtime_;
+  std::unique_ptr<UringRuntime> runtime_;
+  // While thread_ runs, only it uses these four.
+  std::deque<ClusterClient> clients_;
+  std::vector<std::pair<std::string, const PoolClient*>> pool_clients_;  // With each pool's name.
+  nbd::TransmissionServer server_;
+  std::vector<Task<>> tasks_;
+  std::jthread thread_;
+};
+
+// Export i is export i / n of worker i % n, for n workers.
+class WorkerGroup final : public nbd::ConnectionServer {
+ public:
+  explicit WorkerGroup(std::vector<std::unique_ptr<Worker>> workers)
+      : workers_(std::move(workers)) {}
+
+  void open_sessions() override {
+    for (const auto& worker : workers_) worker->open_sessions();
+  }
+
+  Task<Status> serve_connection(std::unique_ptr<Stream> stream,
+                                nbd::NegotiatedExport negotiated) override {
+    Worker& worker = *workers_[negotiated.export_index % workers_.size()];
+    negotiated.export_index /= workers_.size();
+    return worker.serve_connection(std::move(stream), negotiated);
+  }
+
+  Task<> shut_down(Duration timeout, bool keeps_claims) override {
+    std::vector<Task<>> tasks;
+    tasks.reserve(workers_.size());
+    for (const auto& worker : workers_) tasks.push_back(worker->shut_down(timeout, keeps_claims));
+    for (const Task<>& task : tasks) co_await task;
+  }
+
+ private:
+  std::vector<std::unique_ptr<Worker>> workers_;
+};
+
+}  // namespace
+
+NbdExport make_export(ClusterClient& client, const VolumeDescription& volume) {
+  return {volume.name, volume.id, &client.get_volume_client(volume), volume.is_read_only};
+}
+
+Result<std::unique_ptr<nbd::ConnectionServer>> start_worker_group(
+    UringRuntime& listener_runtime, std::span<const VolumeDescription> volumes,
+    const std::string& instance_name, NbdLimits limits, std::vector<MetricSource>& metric_sources) {
+  // Half of the cores are left to the NBD clients.
+  const size_t worker_count =
+      std::min(volumes.size(),
+               std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxWorkerCount));
+  limits.total_memory_bytes /= worker_count;
+  std::vector<std::vector<VolumeDescription>> volumes_by_worker(worker_count);
+  for (size_t index = 0; index < volumes.size(); ++index) {
+    volumes_by_worker[index % worker_count].push_back(volumes[index]);
+  }
+  std::vector<std::unique_ptr<Worker>> workers;
+  for (const auto& worker_volumes : volumes_by_worker) {
+    auto runtime = UringRuntime::create();
+    if (!runtime) return forward_error(runtime);
+    workers.push_back(std::make_unique<Worker>(listener_runtime, std::move(*runtime),
+                                               worker_volumes, instance_name, limits));
+    metric_sources.push_back(workers.back()->make_metric_source(workers.size() - 1));
+  }
+  return std::make_unique<WorkerGroup>(std::move(workers));
+}
+
+}  // namespace pairstore

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <future>
+#include <thread>
+#include <vector>
+
+#include "host/client/cluster_client.h"
+#include "runtime/linux/uring_runtime.h"
+
+namespace pairstore {
+
+// A ClusterClient on an event loop thread of its own. Destruction closes its sessions.
+class ClientThread {
+ public:
+  ClientThread(std::unique_ptr<UringRuntime> runtime, ClusterConfig cluster,
+               ClusterClientOptions options);
+  ~ClientThread();
+
+  // Thread-safe.
+  void post(Callback<> callback) { runtime_->post(std::move(callback)); }
+
+  // Calls start with a callback, and blocks until the event loop calls that. Thread-safe.
+  template <typename T, typename Start>
+  Result<T> wait_for_callback(Start start) {
+    if (is_current_thread()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "a blocking call from a completion callback would deadlock");
+    }
+    std::promise<Result<T>> promise;
+    auto future = promise.get_future();
+    start([promise = std::move(promise)](Result<T> result) mutable {
+      promise.set_value(std::move(result));
+    });
+    return future.get();
+  }
+
+  // These two are for the event loop's thread only.
+  ClusterClient& get_client() { return client_; }
+  void retain_task(Task<> task);
+
+ private:
+  [[nodiscard]] bool is_current_thread() const {
+    return std::this_thread::get_id() == thread_.get_id();
+  }
+
+  std::unique_ptr<UringRuntime> runtime_;
+  ClusterConfig cluster_;
+  ClusterClient client_;
+  std::vector<Task<>> tasks_;
+  std::jthread thread_;
+};
+
+}  // namespace pairstore

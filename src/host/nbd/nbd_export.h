@@ -1,0 +1,27 @@
+#pragma once
+
+#include <string>
+
+#include "host/client/pool_client.h"
+
+namespace pairstore {
+
+struct NbdExport {
+  std::string name;  // Of both the export and the volume.
+  VolumeId volume_id = 0;
+  PoolClient* client = nullptr;
+  bool is_read_only = false;
+};
+
+// A request is admitted while the memory in use is below the limit, so each limit can be exceeded
+// by one request. Memory in use is that of unanswered requests and of replies not yet sent.
+struct NbdLimits {
+  size_t max_connection_count = 2048;
+  uint64_t total_memory_bytes = 256 * kMiB;
+  uint64_t connection_memory_bytes = 16 * kMiB;
+  // A connection may use this much regardless of total_memory_bytes, so that clients that do not
+  // read their replies cannot block the small requests of others.
+  uint64_t guaranteed_memory_bytes = 256 * kKiB;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,92 @@
+#include "host/nbd/nbd_server.h"
+
+#include "base/logger.h"
+#include "host/nbd/transmission_server.h"
+
+namespace pairstore {
+namespace {
+
+class ListeningServer final : public NbdServer {
+ public:
+  ListeningServer(Runtime& runtime, std::vector<NbdExport> exports, const NbdLimits& limits,
+                  std::unique_ptr<nbd::ConnectionServer> connection_server)
+      : runtime_(runtime),
+        exports_(std::move(exports)),
+        max_connection_count_(limits.max_connection_count),
+        connection_server_(std::move(connection_server)) {}
+
+  Status start_serving(const Address& address) {
+    auto listener =
+        runtime_.listen(address, std::bind_front(&ListeningServer::add_connection, this));
+    if (!listener) return forward_error(listener);
+    listener_ = std::move(*listener);
+    connection_server_->open_sessions();
+    return {};
+  }
+
+  Task<> shut_down(Duration timeout, bool keeps_claims) override {
+    is_stopping_ = true;
+    return connection_server_->shut_down(timeout, keeps_claims);
+  }
+
+ private:
+  void add_connection(std::unique_ptr<Stream> stream) {
+    if (is_stopping_) return;
+    std::erase_if(connection_tasks_, std::not_fn(&Task<>::is_running));
+    const bool is_full = connection_tasks_.size() >= max_connection_count_;
+    if (is_full && !is_refusing_) {
+      logger_.log_warning("refusing connections above the limit of {}; start another gateway",
+                          max_connection_count_);
+    }
+    is_refusing_ = is_full;
+    if (!is_full) connection_tasks_.push_back(run_connection(std::move(stream)));
+  }
+
+  Task<> run_connection(std::unique_ptr<Stream> stream) {
+    const auto task = negotiate_and_transmit(std::move(stream));
+    const Status status = co_await task;
+    if (!status && status.error().code != ErrorCode::kCancelled) {
+      logger_.log_warning("closed a connection: {}", status.error().message);
+    }
+  }
+
+  Task<Status> negotiate_and_transmit(std::unique_ptr<Stream> stream) {
+    const auto negotiated = co_await nbd::negotiate_export(runtime_, *stream, exports_);
+    if (!negotiated) co_return forward_error(negotiated);
+    if (is_stopping_) co_return Status();
+    const auto transmission = connection_server_->serve_connection(std::move(stream), *negotiated);
+    co_return co_await transmission;
+  }
+
+  Runtime& runtime_;
+  Logger logger_{"nbd"};
+  std::vector<NbdExport> exports_;
+  size_t max_connection_count_;
+  bool is_refusing_ = false;
+  bool is_stopping_ = false;
+  // Destroyed after the connections. Until then no successor can listen and fence this server,
+  // which would turn its unanswered requests into errors that a client does not retry.
+  std::unique_ptr<Listener> listener_;
+  std::unique_ptr<nbd::ConnectionServer> connection_server_;
+  std::vector<Task<>> connection_tasks_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<NbdServer>> start_nbd_server(Runtime& runtime, const Address& address,
+                                                    const std::vector<NbdExport>& exports,
+                                                    const NbdLimits& limits) {
+  return start_nbd_server(runtime, address, exports, limits,
+                          std::make_unique<nbd::TransmissionServer>(runtime, exports, limits));
+}
+
+Result<std::unique_ptr<NbdServer>> start_nbd_server(
+    Runtime& runtime, const Address& address, const std::vector<NbdExport>& exports,
+    const NbdLimits& limits, std::unique_ptr<nbd::ConnectionServer> connection_server) {
+  auto server =
+      std::make_unique<ListeningServer>(runtime, exports, limits, std::move(connection_server));
+  if (const Status status = server->start_serving(address); !status) return forward_error(status);
+  return server;
+}
+
+}  // namespace pairstore

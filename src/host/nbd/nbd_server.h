@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "host/nbd/connection_server.h"
+
+namespace pairstore {
+
+// Serves volumes over NBD. The pool clients use its buffers: once it is destroyed, they must be
+// destroyed too before the event loop continues.
+class NbdServer {
+ public:
+  virtual ~NbdServer() = default;
+
+  // Stops accepting and reading, and waits up to timeout until admitted requests are answered.
+  // Then releases the writer claims, unless keeps_claims.
+  virtual Task<> shut_down(Duration timeout, bool keeps_claims) = 0;
+};
+
+// Listens on address, and only then opens the sessions, which fences earlier incarnations.
+Result<std::unique_ptr<NbdServer>> start_nbd_server(Runtime& runtime, const Address& address,
+                                                    const std::vector<NbdExport>& exports,
+                                                    const NbdLimits& limits = {});
+
+// The same, but exports is used only for handshakes, and connection_server serves the requests.
+Result<std::unique_ptr<NbdServer>> start_nbd_server(
+    Runtime& runtime, const Address& address, const std::vector<NbdExport>& exports,
+    const NbdLimits& limits, std::unique_ptr<nbd::ConnectionServer> connection_server);
+
+}  // namespace pairstore

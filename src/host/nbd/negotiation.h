@@ -1,0 +1,22 @@
+#pragma once
+
+#include <span>
+
+#include "host/nbd/nbd_export.h"
+
+namespace pairstore::nbd {
+
+struct NegotiatedExport {
+  size_t export_index = 0;
+  uint64_t size_bytes = 0;
+  bool is_read_only = false;
+  bool has_structured_replies = false;
+  bool has_allocation_context = false;
+};
+
+// Runs the fixed newstyle handshake. On success stream is paused and needs a new handler. After an
+// error, which is kCancelled if the client ended the handshake, the caller destroys stream.
+Task<Result<NegotiatedExport>> negotiate_export(Clock& clock, Stream& stream,
+                                                std::span<const NbdExport> exports);
+
+}  // namespace pairstore::nbd

@@ -1,0 +1,208 @@
+#include "host/nbd/transmission.h"
+
+#include <algorithm>
+
+#include "host/nbd/block_status.h"
+#include "host/nbd/requests.h"
+
+namespace pairstore::nbd {
+namespace {
+
+// Charged for each request besides its buffer, which bounds the number of requests without data.
+constexpr uint64_t kRequestOverhead = 512;
+// A closed stream needs two events: one to pause it and one to report the close. An iteration
+// handles 128 events, so each takes up to 16 iterations with 2,048 connections. The rest is spare.
+constexpr int kDisconnectDetectionIterations = 40;
+// A timer with this delay runs only after the sockets have been polled. A yield may resume earlier.
+constexpr Duration kIterationDelay = std::chrono::microseconds(1);
+
+size_t get_buffer_size(const RequestHeader& header) {
+  const Command command = header.command.get();
+  if (command == Command::kBlockStatus) return get_max_block_status_size(header);
+  return command == Command::kRead || command == Command::kWrite ? header.length.get() : 0;
+}
+
+}  // namespace
+
+uint64_t Transmission::Request::get_memory_size() const { return buffer_size + kRequestOverhead; }
+
+Transmission::Transmission(Clock& clock, std::unique_ptr<Stream> stream, const NbdExport& volume,
+                           const NegotiatedExport& negotiated, Admission& admission)
+    : clock_(clock),
+      stream_(std::move(stream)),
+      volume_(volume),
+      negotiated_(negotiated),
+      admission_(admission),
+      stop_condition_(clock) {
+  stream_->set_handler(*this);
+}
+
+Task<Status> Transmission::serve_requests() {
+  co_await detect_earlier_disconnects();
+  if (state_ != State::kStopped) stream_->set_reading_paused(false);
+  while (state_ != State::kStopped || request_bytes_ > 0) co_await stop_condition_.wait();
+  admission_.unblock_export(negotiated_.export_index);
+  while (memory_bytes_ > 0) co_await stop_condition_.wait();
+  co_return status_;
+}
+
+// The export admits nothing until the pool has answered this connection's requests, so that a write
+// that the client has abandoned cannot be applied after a write on its next connection.
+void Transmission::stop_reading() {
+  const State previous_state = std::exchange(state_, State::kStopped);
+  if (previous_state != State::kStopped) admission_.block_export(negotiated_.export_index);
+  if (previous_state == State::kReadingPayload) request_bytes_ -= next_request_->get_memory_size();
+  next_request_.reset();
+  admission_task_ = {};
+  if (stream_) stream_->set_reading_paused(true);
+  update_memory_use();
+}
+
+size_t Transmission::handle_data(ByteSpan data) {
+  ByteSpan remaining = data;
+  while (true) {
+    if (state_ == State::kReadingPayload) consume_payload(remaining);
+    if (state_ != State::kReadingHeader) break;
+    const auto header = consume_struct<RequestHeader>(remaining);
+    if (!header) break;
+    handle_header(*header);
+  }
+  return data.size() - remaining.size();
+}
+
+void Transmission::handle_drain() { update_memory_use(); }
+
+void Transmission::handle_close(const Error& /*error*/) {
+  stream_.reset();
+  stop_reading();
+}
+
+// The client's previous connection may be closed but still have writes in its socket buffer. A
+// paused Unix socket reports the close ahead of that input, so the export is blocked for a moment.
+Task<> Transmission::detect_earlier_disconnects() {
+  admission_.block_export(negotiated_.export_index);
+  for (int count = 0; count < kDisconnectDetectionIterations; ++count) {
+    co_await sleep_for(clock_, kIterationDelay);
+  }
+  admission_.unblock_export(negotiated_.export_index);
+}
+
+void Transmission::handle_header(const RequestHeader& header) {
+  const Command command = header.command.get();
+  if (header.magic.get() != kRequestMagic) {
+    status_ =
+        make_error(ErrorCode::kProtocolError, "request magic {:#x} is invalid", header.magic.get());
+  }
+  if (!status_ || command == Command::kDisconnect) {
+    stop_reading();
+    return;
+  }
+  next_request_ = std::make_unique<Request>(
+      Request{.header = header, .validation = validate_request(header, negotiated_)});
+  if (next_request_->validation) next_request_->buffer_size = get_buffer_size(header);
+  if (can_admit_request()) {
+    admit_request();
+  } else {
+    admission_task_ = wait_for_admission();
+  }
+}
+
+bool Transmission::can_admit_request() const {
+  return admission_.can_admit(negotiated_.export_index, memory_bytes_, next_request_->buffer_size);
+}
+
+Task<> Transmission::wait_for_admission() {
+  state_ = State::kAwaitingAdmission;
+  stream_->set_reading_paused(true);
+  while (!can_admit_request()) co_await admission_.get_condition().wait();
+  stream_->set_reading_paused(false);
+  admit_request();
+}
+
+void Transmission::admit_request() {
+  Request& request = *next_request_;
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays)
+  request.buffer = std::make_unique_for_overwrite<std::byte[]>(request.buffer_size);
+  request_bytes_ += request.get_memory_size();
+  received_payload_size_ = 0;
+  const bool has_payload =
+      request.header.command.get() == Command::kWrite && request.header.length.get() > 0;
+  state_ = has_payload ? State::kReadingPayload : State::kReadingHeader;
+  update_memory_use();
+  if (!has_payload) submit_request(std::move(next_request_));
+}
+
+void Transmission::consume_payload(ByteSpan& data) {
+  const Request& request = *next_request_;
+  const size_t payload_size = request.header.length.get();
+  const size_t length = std::min(data.size(), payload_size - received_payload_size_);
+  if (request.validation && length > 0) {
+    std::memcpy(request.buffer.get() + received_payload_size_, data.data(), length);
+  }
+  data = data.subspan(length);
+  received_payload_size_ += length;
+  if (received_payload_size_ < payload_size) return;
+  state_ = State::kReadingHeader;
+  submit_request(std::move(next_request_));
+}
+
+void Transmission::submit_request(std::unique_ptr<Request> request) {
+  const Command command = request->header.command.get();
+  if (!request->validation || command == Command::kFlush) {
+    finish_request(*request, request->validation);
+    return;
+  }
+  if (command == Command::kBlockStatus) {
+    submit_block_status(std::move(request));
+    return;
+  }
+  const uint64_t offset = request->header.offset.get();
+  const uint32_t length = request->header.length.get();
+  const MutableByteSpan buffer(request->buffer.get(), request->buffer_size);
+  Callback<Status> on_complete = [this, request = std::move(request)](const Status& status) {
+    const bool is_read = request->header.command.get() == Command::kRead;
+    finish_request(*request, status, {request->buffer.get(), is_read ? request->buffer_size : 0});
+  };
+  if (command == Command::kRead) {
+    volume_.client->read(volume_.volume_id, offset, buffer, std::move(on_complete));
+  } else if (command == Command::kWrite) {
+    volume_.client->write(volume_.volume_id, offset, buffer, std::move(on_complete));
+  } else {
+    volume_.client->zero(volume_.volume_id, offset, length, std::move(on_complete));
+  }
+}
+
+void Transmission::submit_block_status(std::unique_ptr<Request> request) {
+  const RequestHeader header = request->header;
+  volume_.client->map_allocation(
+      volume_.volume_id, header.offset.get(), get_mapped_length(header),
+      [this, request = std::move(request)](const Result<proto::AllocationMap>& map) {
+        if (map) {
+          finish_request(*request, {}, encode_block_status(request->header, *map));
+        } else {
+          finish_request(*request, forward_error(map));
+        }
+      });
+}
+
+void Transmission::finish_request(const Request& request, const Status& status,
+                                  ByteSpan reply_data) {
+  if (stream_) {
+    send_reply(*stream_, request.header, negotiated_,
+               status ? Result<ByteSpan>(reply_data) : forward_error(status));
+  }
+  request_bytes_ -= request.get_memory_size();
+  update_memory_use();
+}
+
+void Transmission::update_memory_use() {
+  const uint64_t bytes = request_bytes_ + (stream_ ? stream_->get_queued_bytes() : 0);
+  admission_.update_memory_use(std::exchange(memory_bytes_, bytes), bytes);
+  if (state_ == State::kStopped) {
+    stop_condition_.notify_all();
+  } else if (state_ == State::kAwaitingAdmission && can_admit_request()) {
+    admission_.get_condition().notify_all();
+  }
+}
+
+}  // namespace pairstore::nbd

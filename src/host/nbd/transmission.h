@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+
+#include "host/nbd/admission.h"
+#include "host/nbd/nbd_protocol.h"
+#include "host/nbd/negotiation.h"
+
+namespace pairstore::nbd {
+
+// The transmission phase of one connection: passes its requests to the pool client.
+class Transmission final : private StreamHandler {
+ public:
+  // stream is paused.
+  Transmission(Clock& clock, std::unique_ptr<Stream> stream, const NbdExport& volume,
+               const NegotiatedExport& negotiated, Admission& admission);
+
+  // Ends once the connection has closed and the pool has answered all of its requests. Returns an
+  // error if the client violated the protocol.
+  Task<Status> serve_requests();
+  // Reads no more requests. The connection closes once those already submitted are answered.
+  void stop_reading();
+
+ private:
+  enum class State : uint8_t {
+    kReadingHeader,
+    kAwaitingAdmission,  // next_request_ has a header. The stream is paused.
+    kReadingPayload,     // next_request_ is an admitted write.
+    kStopped,
+  };
+
+  struct Request {
+    RequestHeader header;
+    Status validation;
+    size_t buffer_size = 0;               // 0 if the request is invalid: its payload is discarded.
+    std::unique_ptr<std::byte[]> buffer;  // NOLINT(modernize-avoid-c-arrays): not initialized.
+
+    [[nodiscard]] uint64_t get_memory_size() const;
+  };
+
+  size_t handle_data(ByteSpan data) override;
+  void handle_drain() override;
+  void handle_close(const Error& error) override;
+
+  Task<> detect_earlier_disconnects();
+  void handle_header(const RequestHeader& header);
+  [[nodiscard]] bool can_admit_request() const;
+  Task<> wait_for_admission();
+  void admit_request();
+  void consume_payload(ByteSpan& data);
+  void submit_request(std::unique_ptr<Request> request);
+  void submit_block_status(std::unique_ptr<Request> request);
+  void finish_request(const Request& request, const Status& status, ByteSpan reply_data = {});
+  void update_memory_use();
+
+  Clock& clock_;
+  std::unique_ptr<Stream> stream_;  // Null once the client has disconnected.
+  const NbdExport& volume_;
+  NegotiatedExport negotiated_;
+  Admission& admission_;
+  State state_ = State::kReadingHeader;
+  Status status_;
+  std::unique_ptr<Request> next_request_;
+  size_t received_payload_size_ = 0;
+  uint64_t request_bytes_ = 0;  // Memory of admitted requests.
+  uint64_t memory_bytes_ = 0;   // The same plus queued replies, as last reported to admission_.
+  Condition stop_condition_;
+  Task<> admission_task_;
+};
+
+}  // namespace pairstore::nbd

@@ -1,0 +1,50 @@
+#include "host/nbd/transmission_server.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/logger.h"
+
+namespace pairstore::nbd {
+
+void TransmissionServer::open_sessions() {
+  for (const NbdExport& volume : exports_) {
+    session_tasks_.push_back(
+        volume.is_read_only ? volume.client->open_session()
+                            : volume.client->attach_volume(volume.volume_id, /*is_forced=*/false));
+  }
+}
+
+Task<Status> TransmissionServer::serve_connection(std::unique_ptr<Stream> stream,
+                                                  NegotiatedExport negotiated) {
+  Transmission transmission(clock_, std::move(stream), exports_[negotiated.export_index],
+                            negotiated, admission_);
+  const auto entry = transmissions_.insert(transmissions_.end(), &transmission);
+  const absl::Cleanup remove_entry = [this, entry] {
+    transmissions_.erase(entry);
+    disconnect_condition_.notify_all();
+  };
+  co_return co_await transmission.serve_requests();
+}
+
+Task<> TransmissionServer::shut_down(Duration timeout, bool keeps_claims) {
+  for (Transmission* transmission : transmissions_) transmission->stop_reading();
+  const auto wait =
+      disconnect_condition_.wait_until([this] { return transmissions_.empty(); }, timeout);
+  const bool is_drained = co_await wait;
+  if (!is_drained) {
+    Logger("nbd").log_warning("closing {} connections that have unanswered requests",
+                              transmissions_.size());
+  }
+  // An unanswered write may still be applied, so it needs the claim too.
+  if (keeps_claims || !is_drained) co_return;
+  std::vector<Task<Status>> closures;
+  closures.reserve(exports_.size());
+  for (const NbdExport& volume : exports_)
+    closures.push_back(volume.client->close_session(timeout));
+  for (const Task<Status>& closure : closures) {
+    const Status status = co_await closure;
+    if (!status) Logger("nbd").log_warning("cannot release a claim: {}", status.error().message);
+  }
+}
+
+}  // namespace pairstore::nbd

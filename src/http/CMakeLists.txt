@@ -1,2 +1,0 @@
-pairstore_add_library(http pairstore_uring Boost::headers)
-target_compile_definitions(pairstore_http PRIVATE BOOST_BEAST_USE_STD_STRING_VIEW)

@@ -1,1 +1,0 @@
-pairstore_add_library(io pairstore_base)

@@ -1,1 +1,0 @@
-pairstore_add_library(log_store pairstore_block_map)

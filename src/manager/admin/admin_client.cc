@@ -1,0 +1,71 @@
+#include "manager/admin/admin_client.h"
+
+#include "config/units.h"
+#include "protocol/endpoints.h"
+#include "runtime/condition.h"
+#include "shelf/client/shelf_client.h"
+
+namespace pairstore {
+namespace {
+
+Result<proto::AdminReply> parse_reply(const std::string& controller_name, FrameType type,
+                                      ByteSpan body) {
+  std::optional<proto::AdminReply> reply = parse_message<proto::AdminReply>(body);
+  if (type != FrameType::kAdminReply || !reply) {
+    return make_error(ErrorCode::kProtocolError, "{} sent a malformed reply", controller_name);
+  }
+  if (reply->error_code() == 0) return std::move(*reply);
+  return make_error(static_cast<ErrorCode>(reply->error_code()), "{}", reply->message());
+}
+
+}  // namespace
+
+Task<Result<proto::AdminReply>> send_admin_request(Runtime& runtime, PoolLocator pool,
+                                                   size_t controller_index,
+                                                   proto::AdminRequest request, Duration timeout) {
+  const Endpoint endpoint = get_controller_endpoint(pool, controller_index);
+  Result<proto::AdminReply> result =
+      make_error(ErrorCode::kTimeout, "{} at {} did not answer within {}", endpoint.node_name,
+                 endpoint.address.to_string(), format_duration(timeout));
+  Condition finished(runtime);
+  auto connection = open_connection(runtime, runtime, endpoint, Service::kAdmin);
+  const auto finish_request = [&](Result<proto::AdminReply> outcome) {
+    result = std::move(outcome);
+    finished.notify_all();
+    connection.reset();
+  };
+  connection->set_callbacks({
+      .on_frame =
+          [&](FrameType type, ByteSpan body) {
+            finish_request(parse_reply(endpoint.node_name, type, body));
+          },
+      .on_close =
+          [&](const Error& error) {
+            finish_request(
+                make_error(error.code, "cannot reach {}: {}", endpoint.node_name, error.message));
+          },
+  });
+  connection->send_message(FrameType::kAdminRequest, request);
+  co_await finished.wait(timeout);
+  co_return result;
+}
+
+Task<Result<proto::ShelfState>> send_shelf_request(Runtime& runtime, PoolLocator pool,
+                                                   size_t shelf_index, ShelfRequest request) {
+  Result<proto::ShelfState> result;
+  Condition finished(runtime);
+  ShelfClient shelf(runtime, pool, shelf_index, std::nullopt);
+  shelf.send_request(request, {}, [&](const Result<ByteSpan>& reply) {
+    if (const auto state = reply ? parse_message<proto::ShelfState>(*reply) : std::nullopt) {
+      result = *state;
+    } else {
+      result = make_error(ErrorCode::kUnavailable, "{}: {}; check that the shelf is running",
+                          shelf.get_name(), reply ? "malformed reply" : reply.error().message);
+    }
+    finished.notify_all();
+  });
+  co_await finished.wait();
+  co_return result;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "base/task.h"
+#include "config/cluster_config.h"
+#include "protocol/admin.pb.h"
+#include "protocol/shelf.pb.h"
+#include "protocol/shelf_protocol.h"
+#include "runtime/runtime.h"
+
+namespace pairstore {
+
+// Sends request to one pool of one controller on a new connection. A reply with an error code is
+// returned as that error.
+Task<Result<proto::AdminReply>> send_admin_request(Runtime& runtime, PoolLocator pool,
+                                                   size_t controller_index,
+                                                   proto::AdminRequest request, Duration timeout);
+
+// The same for a request to a shelf that needs no reservation and is answered with its state.
+Task<Result<proto::ShelfState>> send_shelf_request(Runtime& runtime, PoolLocator pool,
+                                                   size_t shelf_index, ShelfRequest request);
+
+}  // namespace pairstore

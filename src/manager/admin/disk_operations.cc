@@ -1,0 +1,156 @@
+#include "manager/admin/disk_operations.h"
+
+#include <algorithm>
+
+#include "config/topology.h"
+#include "config/units.h"
+#include "manager/admin/admin_client.h"
+#include "runtime/condition.h"
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kRequestTimeout = std::chrono::seconds(5);
+constexpr Duration kAcceptanceTimeout = std::chrono::seconds(30);
+constexpr Duration kPollInterval = std::chrono::milliseconds(50);
+
+std::unexpected<Error> make_no_server_error(const PoolView& view) {
+  return make_error(ErrorCode::kUnavailable, "pool {} {}; see `pairstore status`",
+                    view.pool.get_pool().name, view.get_redundancy_problem());
+}
+
+Task<Status> send_to_owner(Runtime& runtime, PoolLocator pool, proto::AdminRequest request) {
+  const PoolView view = co_await fetch_pool_view(runtime, pool, kRequestTimeout);
+  if (!view.get_server_index()) co_return make_no_server_error(view);
+  const auto reply = co_await send_admin_request(runtime, pool, *view.get_server_index(), request,
+                                                 kRequestTimeout);
+  co_return reply ? Status() : forward_error(reply);
+}
+
+Task<Result<proto::DataDiskStatus>> fetch_disk_status(Runtime& runtime, DiskLocator disk) {
+  const PoolView view = co_await fetch_pool_view(runtime, disk.pool, kRequestTimeout);
+  const Result<proto::RedundancyStatus> redundancy = get_redundancy_status(view);
+  if (!redundancy) co_return forward_error(redundancy);
+  for (const proto::DataDiskStatus& status : redundancy->disks()) {
+    if (status.shelf_index() == disk.address.shelf_index &&
+        status.slot_index() == disk.address.slot_index) {
+      co_return status;
+    }
+  }
+  co_return make_error(ErrorCode::kNotFound,
+                       "disk {} is not installed; run `pairstore disk add {}`",
+                       get_data_disk_name(disk.pool, disk.address), disk.pool.get_pool().name);
+}
+
+Task<Status> install_disk(Runtime& runtime, DiskLocator disk) {
+  const std::string name = get_data_disk_name(disk.pool, disk.address);
+  const ShelfRequest request{
+      .disk_index = static_cast<uint16_t>(kFirstDataDiskIndex + disk.address.slot_index),
+      .opcode = ShelfOpcode::kInstallDisk};
+  const auto state =
+      co_await send_shelf_request(runtime, disk.pool, disk.address.shelf_index, request);
+  if (!state) co_return forward_error(state);
+  if (request.disk_index >= state->disks_size()) {
+    co_return make_error(ErrorCode::kProtocolError, "the shelf's reply lacks disk {}", name);
+  }
+  const proto::DiskInfo& info = state->disks(request.disk_index);
+  if (!info.failure().empty()) {
+    co_return make_error(ErrorCode::kIoError, "cannot install disk {}: {}", name, info.failure());
+  }
+  const TimePoint deadline = runtime.get_time() + kAcceptanceTimeout;
+  while (runtime.get_time() < deadline) {
+    const Result<proto::DataDiskStatus> status = co_await fetch_disk_status(runtime, disk);
+    if (status && status->disk_id() == info.disk_id()) co_return Status();
+    co_await sleep_for(runtime, kPollInterval);
+  }
+  co_return make_error(ErrorCode::kTimeout,
+                       "disk {} is installed, but its pool has not started to use it; see "
+                       "`pairstore status`",
+                       name);
+}
+
+// Returns the configured slots of the shelf that hold no disk.
+Task<Result<std::vector<DiskAddress>>> list_empty_slots(Runtime& runtime, PoolLocator pool,
+                                                        uint16_t shelf_index) {
+  const PoolConfig& config = pool.get_pool();
+  const ShelfRequest request{.opcode = ShelfOpcode::kInspect};
+  const auto state = co_await send_shelf_request(runtime, pool, shelf_index, request);
+  if (!state) co_return forward_error(state);
+  std::vector<DiskAddress> slots;
+  for (size_t slot_index = 0; slot_index < config.data_disks_per_shelf; ++slot_index) {
+    const auto disk_index = static_cast<int>(kFirstDataDiskIndex + slot_index);
+    if (disk_index >= state->disks_size()) {
+      slots.push_back({shelf_index, static_cast<uint16_t>(slot_index)});
+    } else if (state->disks(disk_index).size_bytes() != config.data_disk_size_bytes) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "the cluster file gives pool {0} data disks of {1}, but they have {2}; "
+                           "set data_disk_size = \"{2}\"",
+                           config.name, format_size(config.data_disk_size_bytes),
+                           format_size(state->disks(disk_index).size_bytes()));
+    }
+  }
+  co_return slots;
+}
+
+}  // namespace
+
+Result<DiskLocator> find_data_disk(const ClusterConfig& config, std::string_view name) {
+  for (const PoolLocator& pool : list_pools(config)) {
+    for (size_t index = 0; index < kShelfCount * pool.get_pool().data_disks_per_shelf; ++index) {
+      const DiskAddress address{static_cast<uint16_t>(index % kShelfCount),
+                                static_cast<uint16_t>(index / kShelfCount)};
+      if (get_data_disk_name(pool, address) == name) return DiskLocator{pool, address};
+    }
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "the cluster has no data disk '{}'; use a name from `pairstore disk list`",
+                    name);
+}
+
+Result<proto::RedundancyStatus> get_redundancy_status(const PoolView& view) {
+  if (!view.get_server_index()) return make_no_server_error(view);
+  return view.get_best_reply().redundancy();
+}
+
+Task<Status> fail_disk(Runtime& runtime, DiskLocator disk) {
+  proto::AdminRequest request;
+  request.mutable_fail_disk()->set_shelf_index(disk.address.shelf_index);
+  request.mutable_fail_disk()->set_slot_index(disk.address.slot_index);
+  return send_to_owner(runtime, disk.pool, request);
+}
+
+Task<Status> start_scrub(Runtime& runtime, PoolLocator pool) {
+  proto::AdminRequest request;
+  request.mutable_start_scrub();
+  return send_to_owner(runtime, pool, request);
+}
+
+Task<Status> replace_disk(Runtime& runtime, DiskLocator disk) {
+  const Result<proto::DataDiskStatus> status = co_await fetch_disk_status(runtime, disk);
+  if (!status) co_return forward_error(status);
+  if (status->health() == proto::DISK_HEALTH_ONLINE ||
+      status->health() == proto::DISK_HEALTH_REBUILDING ||
+      status->health() == proto::DISK_HEALTH_STALLED) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "disk {0} is in service; run `pairstore disk fail {0}` first",
+                         get_data_disk_name(disk.pool, disk.address));
+  }
+  co_return co_await install_disk(runtime, disk);
+}
+
+Task<Result<size_t>> add_disks(Runtime& runtime, PoolLocator pool) {
+  std::vector<DiskLocator> new_disks;
+  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    const auto slots = co_await list_empty_slots(runtime, pool, shelf_index);
+    if (!slots) co_return forward_error(slots);
+    for (const DiskAddress address : *slots) new_disks.push_back({pool, address});
+  }
+  // One at a time, because each installation briefly disconnects a shelf from the owner.
+  for (const DiskLocator& disk : new_disks) {
+    const Status status = co_await install_disk(runtime, disk);
+    if (!status) co_return forward_error(status);
+  }
+  co_return new_disks.size();
+}
+
+}  // namespace pairstore

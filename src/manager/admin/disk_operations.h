@@ -1,0 +1,30 @@
+#pragma once
+
+#include "manager/admin/pool_view.h"
+#include "store/disk_manager.h"
+
+namespace pairstore {
+
+struct DiskLocator {
+  PoolLocator pool;
+  DiskAddress address;
+};
+
+// name is a result of get_data_disk_name().
+Result<DiskLocator> find_data_disk(const ClusterConfig& config, std::string_view name);
+
+// Returns the owner's report, or an error that says why the pool is offline.
+Result<proto::RedundancyStatus> get_redundancy_status(const PoolView& view);
+
+Task<Status> fail_disk(Runtime& runtime, DiskLocator disk);
+Task<Status> start_scrub(Runtime& runtime, PoolLocator pool);
+
+// Has the shelf install a disk in a slot that is out of service, and waits until the owner has
+// accepted it. The rebuild continues afterwards.
+Task<Status> replace_disk(Runtime& runtime, DiskLocator disk);
+
+// Has the running shelves install the disks that the cluster file lists and they lack, and waits
+// until the owner has accepted them. Returns their count.
+Task<Result<size_t>> add_disks(Runtime& runtime, PoolLocator pool);
+
+}  // namespace pairstore

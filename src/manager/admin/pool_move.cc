@@ -1,0 +1,144 @@
+#include "manager/admin/pool_move.h"
+
+#include "manager/admin/admin_client.h"
+#include "manager/admin/pool_view.h"
+#include "runtime/condition.h"
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
+// How long a move waits for a retryable obstacle other than a resync, such as a controller that is
+// still starting.
+constexpr Duration kObstacleTimeout = std::chrono::seconds(8);
+
+class PoolMover {
+ public:
+  PoolMover(Runtime& runtime, size_t destination_index, MoveOptions options)
+      : runtime_(runtime), destination_index_(destination_index), options_(std::move(options)) {}
+
+  // If is_takeover is set, a pool that the destination owns but cannot serve is no error, and one
+  // that it serves stops waiting for an unresponsive mirror.
+  Task<MoveResults> move_pools(const std::vector<PoolLocator>& pools, bool is_takeover) {
+    std::vector<Task<Result<std::string>>> moves;
+    moves.reserve(pools.size());
+    for (const PoolLocator& pool : pools) moves.push_back(move_pool(pool, is_takeover));
+    MoveResults results;
+    for (const auto& move : moves) results.push_back(co_await move);
+    co_return results;
+  }
+
+ private:
+  Task<Result<std::string>> move_pool(PoolLocator pool, bool is_takeover) {
+    const std::string& name = pool.get_pool().name;
+    const std::string& destination = pool.get_pair().controllers[destination_index_].name;
+    const TimePoint deadline = runtime_.get_time() + options_.timeout;
+    TimePoint last_progress_time = runtime_.get_time();
+    std::string loss_report;
+    std::string last_obstacle;
+    while (true) {
+      const PoolView view = co_await fetch_pool_view(runtime_, pool, kDefaultStatusTimeout);
+      if (view.get_server_index() == destination_index_) {
+        co_return co_await finish_move(view, is_takeover, loss_report);
+      }
+      if (is_takeover && loss_report.empty() && is_blocked_on_destination(view)) {
+        co_return fmt::format("{} is unchanged and offline: {}", name, view.get_offline_reason());
+      }
+      const Result<proto::AdminReply> reply = co_await request_move(view, is_takeover);
+      if (reply && !reply->message().empty()) loss_report += "; " + reply->message();
+      if (reply || is_resyncing(view)) last_progress_time = runtime_.get_time();
+      const bool is_expired =
+          runtime_.get_time() >= std::min(deadline, last_progress_time + kObstacleTimeout);
+      if (reply && !is_expired) continue;
+
+      const Error error = reply ? Error{ErrorCode::kTimeout, "timeout"} : reply.error();
+      if (is_expired || !error.is_retryable()) {
+        co_return make_error(error.code, "cannot move {} to {}: {}{}", name, destination,
+                             error.message, loss_report);
+      }
+      if (std::exchange(last_obstacle, error.message) != error.message) {
+        options_.report_progress(fmt::format("{}: waiting: {}", name, error.message));
+      }
+      co_await sleep_for(runtime_, kRetryInterval);
+    }
+  }
+
+  Task<Result<proto::AdminReply>> request_move(const PoolView& view, bool is_takeover) {
+    if (!view.replies[destination_index_]) {
+      const Error& error = view.replies[destination_index_].error();
+      co_return make_error(error.code, "{}; check that it is running", error.message);
+    }
+    if (view.is_owner_unreachable && !is_takeover) {
+      co_return make_error(ErrorCode::kUnavailable, "owner {} does not answer this machine",
+                           view.record.current_owner());
+    }
+    proto::AdminRequest request;
+    if (view.get_server_index()) {
+      request.mutable_hand_over();
+    } else {
+      proto::AdminRequest::TakeOver& take_over = *request.mutable_take_over();
+      // The operator's flags cover only the pools of the controller that is taken over.
+      take_over.set_from_disk_log(options_.from_disk_log && !is_owned_by_destination(view));
+      take_over.set_accept_data_loss(options_.accept_data_loss && !is_owned_by_destination(view));
+    }
+    const size_t recipient_index = view.get_server_index().value_or(destination_index_);
+    co_return co_await send_admin_request(runtime_, view.pool, recipient_index, request,
+                                          options_.timeout);
+  }
+
+  Task<Result<std::string>> finish_move(const PoolView& view, bool is_takeover,
+                                        const std::string& loss_report) {
+    const std::string& name = view.pool.get_pool().name;
+    const size_t source_index = 1 - destination_index_;
+    if (is_takeover && !view.replies[source_index] &&
+        view.record.mirror_state() != proto::MIRROR_STATE_STALE) {
+      proto::AdminRequest request;
+      request.mutable_drop_mirror();
+      const auto reply = co_await send_admin_request(runtime_, view.pool, destination_index_,
+                                                     request, options_.timeout);
+      if (!reply) {
+        co_return make_error(reply.error().code, "{} may still wait for its mirror on {}: {}", name,
+                             view.get_controller_name(source_index), reply.error().message);
+      }
+    }
+    co_return fmt::format("{} is online on {}{}", name,
+                          view.get_controller_name(destination_index_), loss_report);
+  }
+
+  bool is_owned_by_destination(const PoolView& view) const {
+    return view.record.current_owner() == view.get_controller_name(destination_index_);
+  }
+
+  bool is_blocked_on_destination(const PoolView& view) const {
+    const Result<proto::PoolStatus>& reply = view.replies[destination_index_];
+    return is_owned_by_destination(view) && reply && !reply->takeover_obstacle().empty();
+  }
+
+  bool is_resyncing(const PoolView& view) const {
+    return view.get_server_index() && view.replies[destination_index_] &&
+           view.record.mirror_state() == proto::MIRROR_STATE_RESYNCING;
+  }
+
+  Runtime& runtime_;
+  size_t destination_index_;
+  MoveOptions options_;
+};
+
+}  // namespace
+
+Task<MoveResults> take_over_controller(Runtime& runtime, ControllerLocator controller,
+                                       MoveOptions options) {
+  PoolMover mover(runtime, 1 - controller.controller_index, std::move(options));
+  co_return co_await mover.move_pools(controller.pair_pools, /*is_takeover=*/true);
+}
+
+Task<MoveResults> give_back_to_controller(Runtime& runtime, ControllerLocator controller,
+                                          MoveOptions options) {
+  std::erase_if(controller.pair_pools, [&controller](const PoolLocator& pool) {
+    return pool.get_pool().home_owner_index != controller.controller_index;
+  });
+  PoolMover mover(runtime, controller.controller_index, std::move(options));
+  co_return co_await mover.move_pools(controller.pair_pools, /*is_takeover=*/false);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,100 @@
+#include "manager/admin/rolling_restart.h"
+
+#include "manager/admin/admin_client.h"
+#include "manager/admin/pool_view.h"
+#include "runtime/condition.h"
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kRestartPollInterval = std::chrono::milliseconds(100);
+
+// Restarts one controller.
+class ControllerRestart {
+ public:
+  ControllerRestart(Runtime& runtime, ControllerLocator controller, const MoveOptions& options)
+      : runtime_(runtime), controller_(std::move(controller)), options_(options) {}
+
+  Task<Status> run_steps() {
+    const PairConfig& pair = controller_.pair_pools.front().get_pair();
+    const std::string& name = pair.controllers[controller_.controller_index].name;
+    Status status = co_await wait_until_redundant(Duration::zero());
+    if (status) {
+      options_.report_progress("restarting " + name);
+      status = find_first_error(co_await take_over_controller(runtime_, controller_, options_));
+    }
+    if (status) status = co_await request_restart();
+    if (status) status = co_await wait_until_redundant(options_.timeout);
+    if (status) {
+      status = find_first_error(co_await give_back_to_controller(runtime_, controller_, options_));
+    }
+    if (status) status = co_await wait_until_redundant(options_.timeout);
+    if (status) co_return status;
+    co_return make_error(status.error().code,
+                         "stopped at {}: {}; repair that, and continue with --from {}", name,
+                         status.error().message, pair.name);
+  }
+
+ private:
+  static Status find_first_error(const MoveResults& results) {
+    for (const Result<std::string>& result : results) {
+      if (!result) return forward_error(result);
+    }
+    return {};
+  }
+
+  Task<Status> request_restart() {
+    proto::AdminRequest request;
+    request.mutable_restart();
+    const auto reply =
+        co_await send_admin_request(runtime_, controller_.pair_pools.front(),
+                                    controller_.controller_index, request, options_.timeout);
+    if (!reply) co_return forward_error(reply);
+    old_incarnation_ = reply->status().incarnation();
+    co_return Status();
+  }
+
+  Task<Status> wait_until_redundant(Duration timeout) {
+    const TimePoint deadline = runtime_.get_time() + timeout;
+    while (true) {
+      const Status status = co_await check_redundancy();
+      if (status || runtime_.get_time() >= deadline) co_return status;
+      co_await sleep_for(runtime_, kRestartPollInterval);
+    }
+  }
+
+  Task<Status> check_redundancy() {
+    for (const PoolLocator& pool : controller_.pair_pools) {
+      const PoolView view = co_await fetch_pool_view(runtime_, pool, kDefaultStatusTimeout);
+      std::string problem = view.get_redundancy_problem();
+      if (problem.empty() &&
+          view.replies[controller_.controller_index]->incarnation() == old_incarnation_) {
+        problem = "still has the old controller process";
+      }
+      if (problem.empty()) continue;
+      co_return make_error(ErrorCode::kFailedPrecondition, "{} {}", pool.get_pool().name, problem);
+    }
+    co_return Status();
+  }
+
+  Runtime& runtime_;
+  ControllerLocator controller_;
+  const MoveOptions& options_;
+  std::optional<uint64_t> old_incarnation_;
+};
+
+}  // namespace
+
+Task<Status> restart_pairs(Runtime& runtime, std::vector<std::vector<PoolLocator>> pairs,
+                           MoveOptions options) {
+  for (const std::vector<PoolLocator>& pools : pairs) {
+    for (size_t index = 0; index < kControllerCount; ++index) {
+      ControllerRestart restart(runtime, {pools, index}, options);
+      const Status status = co_await restart.run_steps();
+      if (!status) co_return status;
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace pairstore

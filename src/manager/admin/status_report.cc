@@ -1,0 +1,128 @@
+#include "manager/admin/status_report.h"
+
+#include <algorithm>
+
+#include "manager/admin/pair_load.h"
+#include "protocol/disk_health.h"
+
+namespace pairstore {
+namespace {
+
+using PairViews = std::span<const PoolView>;  // All pools of one pair.
+
+std::string_view format_state(bool is_up) { return is_up ? "up" : "down"; }
+
+std::string_view format_mirror_state(proto::MirrorState state) {
+  if (state == proto::MIRROR_STATE_IN_SYNC) return "in_sync";
+  return state == proto::MIRROR_STATE_RESYNCING ? "resyncing" : "stale";
+}
+
+// A controller is up if all of its event loops answer. Only its partner observes its watchdog.
+Json describe_controller(PairViews views, size_t index) {
+  std::string reason;
+  bool is_partner_up = true;
+  bool is_watchdog_up = true;
+  bool is_link_up = true;
+  for (const PoolView& view : views) {
+    const Result<proto::PoolStatus>& reply = view.replies[index];
+    const Result<proto::PoolStatus>& partner_reply = view.replies[1 - index];
+    if (!reply && reason.empty()) reason = reply.error().message;
+    is_link_up &= reply && reply->is_link_up();
+    is_partner_up &= partner_reply.has_value();
+    is_watchdog_up &= partner_reply && partner_reply->is_partner_watchdog_up();
+  }
+  return {{"name", views.front().get_controller_name(index)},
+          {"pair", views.front().pool.get_pair().name},
+          {"partner", views.front().get_controller_name(1 - index)},
+          {"state", format_state(reason.empty())},
+          {"reason", reason},
+          {"link", format_state(is_link_up)},
+          {"watchdog", is_partner_up ? format_state(is_watchdog_up) : "unknown"}};
+}
+
+// Reports the worst state that the shelf has for any pool.
+Json describe_shelf(PairViews views, size_t index) {
+  constexpr std::array kStateNames{"down", "repairing", "up", "unknown"};  // By ShelfState.
+  size_t state = kStateNames.size() - 1;
+  for (const PoolView& view : views) {
+    const auto& shelves = view.get_best_reply().shelves();
+    if (shelves.size() == kShelfCount) state = std::min<size_t>(state, shelves[index]);
+  }
+  const PairConfig& pair = views.front().pool.get_pair();
+  return {{"name", pair.shelves[index].name}, {"pair", pair.name}, {"state", kStateNames[state]}};
+}
+
+// Returns null unless the job is running.
+Json describe_progress(bool is_running, const proto::Progress& progress) {
+  if (!is_running) return nullptr;
+  return {{"completed_bytes", progress.completed_bytes()}, {"total_bytes", progress.total_bytes()}};
+}
+
+Json describe_pool(const PoolView& view) {
+  const PoolConfig& pool = view.pool.get_pool();
+  const proto::PoolStatus& reply = view.get_best_reply();
+  const proto::RedundancyStatus& redundancy = reply.redundancy();
+  const std::string offline_reason = view.get_offline_reason();
+  const std::string takeover_obstacle = view.get_takeover_obstacle();
+  const uint64_t journal_size_bytes = reply.journal_size_bytes() != 0
+                                          ? reply.journal_size_bytes()
+                                          : view.record.journal_capacity_bytes();
+  return {{"name", pool.name},
+          {"pair", view.pool.get_pair().name},
+          {"home_owner", view.get_controller_name(pool.home_owner_index)},
+          {"current_owner", view.record.current_owner()},
+          {"epoch", view.record.epoch()},
+          {"state", offline_reason.empty() ? "online" : "offline"},
+          {"mirror_state", format_mirror_state(view.record.mirror_state())},
+          {"reason", offline_reason},
+          {"owner_unreachable", view.is_owner_unreachable},
+          {"takeover_possible", takeover_obstacle.empty()},
+          {"takeover_obstacle", takeover_obstacle},
+          {"handover_veto", reply.handover_veto()},
+          {"giveback_manual",
+           view.record.is_giveback_manual() || !view.pool.get_settings().giveback.automatic},
+          {"checkpoint_obstacle", reply.checkpoint_obstacle()},
+          {"journal_used_bytes", reply.journal_used_bytes()},
+          {"journal_size_bytes", journal_size_bytes},
+          {"used_bytes", reply.used_bytes()},
+          {"capacity_bytes", pool.capacity_bytes},
+          {"nearly_full", reply.used_bytes() > pool.capacity_bytes * kNearlyFullPercent / 100},
+          {"degraded_bytes", reply.degraded_bytes()},
+          {"unprotected_bytes", redundancy.unprotected_bytes()},
+          {"failed_disk_count", std::ranges::count(redundancy.disks(), false, is_disk_in_service)},
+          {"rebuild", describe_progress(redundancy.has_rebuild(), redundancy.rebuild())},
+          {"scrub", describe_progress(redundancy.has_scrub(), redundancy.scrub())},
+          {"completed_scrub_count", redundancy.completed_scrub_count()},
+          {"lost_row_count", redundancy.lost_row_count()},
+          {"reads_per_second", reply.load().reads_per_second()},
+          {"writes_per_second", reply.load().writes_per_second()},
+          {"busy_fraction", reply.load().busy_fraction()},
+          {"session_count", reply.session_count()},
+          {"duplicate_request_count", reply.duplicate_request_count()},
+          {"relay_count", view.replies[0].value_or(proto::PoolStatus()).relay_count() +
+                              view.replies[1].value_or(proto::PoolStatus()).relay_count()}};
+}
+
+}  // namespace
+
+Json describe_cluster(const ClusterConfig& config, std::span<const PoolView> views) {
+  Json report;
+  for (const PairConfig& pair : config.pairs) {
+    const PairViews pair_views = views.first(pair.pools.size());
+    views = views.subspan(pair.pools.size());
+    for (size_t index = 0; index < kControllerCount; ++index) {
+      report["controllers"].push_back(describe_controller(pair_views, index));
+    }
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      report["shelves"].push_back(describe_shelf(pair_views, index));
+    }
+    const double survivor_load = estimate_survivor_load(pair_views);
+    report["pairs"].push_back({{"name", pair.name},
+                               {"survivor_load", survivor_load},
+                               {"can_carry_takeover", survivor_load <= 1}});
+    for (const PoolView& view : pair_views) report["pools"].push_back(describe_pool(view));
+  }
+  return report;
+}
+
+}  // namespace pairstore

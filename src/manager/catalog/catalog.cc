@@ -1,0 +1,237 @@
+#include "manager/catalog/catalog.h"
+
+#include <set>
+
+#include "config/topology.h"
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kEntryPollInterval = std::chrono::milliseconds(10);
+
+// By volume name: the names of the pools that hold the volume or one of its snapshots.
+using Locations = std::map<std::string, std::set<std::string>>;
+
+struct Correction {
+  std::string volume_name;
+  Revision revision;                     // Of the entry, from before the pools were queried.
+  std::optional<std::string> pool_name;  // nullopt deletes the entry.
+};
+
+// Skips the names that a concurrent change has touched, because that change sets their entries.
+Status apply_corrections(KeyValueStore& store, std::span<const Correction> corrections) {
+  if (corrections.empty()) return {};
+  if (2 * corrections.size() <= kMaxTransactionSize) {
+    Transaction transaction;
+    for (const auto& [name, revision, pool_name] : corrections) {
+      transaction.expected_revisions[kVolumePrefix + name] = revision;
+      transaction.expected_revisions[kIntentPrefix + name] = 0;
+      transaction.writes[kVolumePrefix + name] = pool_name;
+    }
+    const Result<bool> is_committed = store.commit_transaction(transaction);
+    if (!is_committed) return forward_error(is_committed);
+    if (*is_committed || corrections.size() == 1) return {};
+  }
+  const size_t half = corrections.size() / 2;
+  const Status status = apply_corrections(store, corrections.first(half));
+  return status ? apply_corrections(store, corrections.subspan(half)) : status;
+}
+
+std::vector<Correction> find_corrections(const StoredValues& entries, const Locations& locations,
+                                         const std::set<std::string>& queried_pools) {
+  std::vector<Correction> corrections;
+  for (const auto& [name, pool_names] : locations) {
+    if (!entries.contains(name)) corrections.push_back({name, 0, *pool_names.begin()});
+  }
+  for (const auto& [name, entry] : entries) {
+    if (!queried_pools.contains(entry.value)) continue;
+    if (const auto location = locations.find(name); location == locations.end()) {
+      corrections.push_back({name, entry.revision, std::nullopt});
+    } else if (!location->second.contains(entry.value)) {
+      corrections.push_back({name, entry.revision, *location->second.begin()});
+    }
+  }
+  return corrections;
+}
+
+}  // namespace
+
+Result<Membership> Catalog::read_membership() {
+  const Result<StoredValue> stored = store_.read_key(kMembershipKey);
+  if (!stored) return forward_error(stored);
+  return Membership::decode(cluster_file_.load_config(), *stored);
+}
+
+Status Catalog::update_membership(const std::function<Status(Membership&)>& update) {
+  while (true) {
+    Result<Membership> membership = read_membership();
+    if (!membership) return forward_error(membership);
+    if (Status updated = update(*membership); !updated) return updated;
+    const Result<bool> is_committed =
+        store_.commit_transaction({.expected_revisions = {{kMembershipKey, membership->revision}},
+                                   .writes = {{kMembershipKey, membership->encode()}}});
+    if (!is_committed) return forward_error(is_committed);
+    if (*is_committed) return {};
+  }
+}
+
+Result<PoolLocator> Catalog::locate_volume(const std::string& name, Duration timeout) {
+  if (const Status valid = validate_volume_or_snapshot_name(name); !valid) {
+    return forward_error(valid);
+  }
+  const auto entry = store_.read_key(kVolumePrefix + split_snapshot_name(name).first);
+  if (!entry) return forward_error(entry);
+  return entry->is_present() ? find_member_pool(entry->value) : search_pools(name, timeout);
+}
+
+Result<PoolLocator> Catalog::find_member_pool(const std::string& pool_name) {
+  const ClusterConfig& config = cluster_file_.load_config();
+  if (auto pool = find_pool(config, pool_name)) return pool;
+  return make_error(ErrorCode::kUnavailable,
+                    "pool {} is not in the manager's cluster file; update {}", pool_name,
+                    config.path);
+}
+
+Status Catalog::record_move(const std::string& name, const PoolLocator& destination,
+                            Duration timeout) {
+  const std::string key = kVolumePrefix + name;
+  for (Duration delay{}; delay < timeout; delay += kEntryPollInterval) {
+    const Result<StoredValue> entry = store_.read_key(key);
+    const auto family = entry ? pools_.query_pool(destination, make_family_selector(name), timeout)
+                              : forward_error(entry);
+    if (!family) return forward_error(family);
+    if (family->volumes().empty()) return {};
+    // The completion of an intent for the source would overwrite the entry.
+    const Result<bool> is_committed = store_.commit_transaction(
+        {.expected_revisions = {{key, entry->revision}, {kIntentPrefix + name, 0}},
+         .writes = {{key, destination.get_pool().name}}});
+    if (!is_committed) return forward_error(is_committed);
+    if (*is_committed) return {};
+    std::this_thread::sleep_for(kEntryPollInterval);
+  }
+  return make_error(ErrorCode::kUnavailable, "other requests keep changing '{}'", name);
+}
+
+Result<bool> Catalog::wait_for_cutover(const std::string& name, const PoolLocator& pool,
+                                       const proto::QueryResult& family, Duration timeout) {
+  if (!family.volumes().empty()) return false;
+  for (Duration delay{}; delay < timeout; delay += kEntryPollInterval) {
+    const auto entry = store_.read_key(kVolumePrefix + split_snapshot_name(name).first);
+    if (!entry) return forward_error(entry);
+    if (entry->value != pool.get_pool().name) return entry->is_present();
+    if (family.moving_names().empty()) return false;
+    std::this_thread::sleep_for(kEntryPollInterval);
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "'{}' has left pool {}, but its move has not finished; see `pairstore move list`", name,
+      pool.get_pool().name);
+}
+
+Status Catalog::fence_pool(const PoolLocator& pool, Duration timeout) {
+  proto::Command command;
+  command.mutable_advance_catalog_generation();
+  return pools_.execute_command(pool, command, timeout);
+}
+
+Status Catalog::synchronize_pools(const std::vector<PoolLocator>& pools, Duration timeout) {
+  const Result<StoredValues> entries = store_.read_prefix(kVolumePrefix);
+  if (!entries) return forward_error(entries);
+  const auto contents = pools_.query_pools(pools, {}, timeout);
+  Status status;
+  Locations locations;
+  std::set<std::string> queried_pools;
+  std::set<std::string> moving_names;
+  for (size_t index = 0; index < pools.size(); ++index) {
+    if (!contents[index]) {
+      status = forward_error(contents[index]);
+      continue;
+    }
+    const std::string& pool_name = *queried_pools.insert(pools[index].get_pool().name).first;
+    moving_names.insert(contents[index]->moving_names().begin(),
+                        contents[index]->moving_names().end());
+    for (const proto::VolumeInfo& volume : contents[index]->volumes()) {
+      locations[split_snapshot_name(volume.name()).first].insert(pool_name);
+    }
+  }
+  std::vector<Correction> corrections = find_corrections(*entries, locations, queried_pools);
+  // During a cutover no pool lists the volume, and its entry keeps the name in use.
+  std::erase_if(corrections, [&moving_names](const Correction& correction) {
+    return !correction.pool_name && moving_names.contains(correction.volume_name);
+  });
+  Status applied = apply_corrections(store_, corrections);
+  if (!applied) return applied;
+  for (auto& [name, pool_names] : locations) {
+    const auto entry = entries->find(name);
+    if (entry != entries->end() && !queried_pools.contains(entry->second.value)) {
+      pool_names.insert(entry->second.value);
+    }
+    if (pool_names.size() == 1) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the name '{}' is used in both {} and {}; `pairstore volume show` tells "
+                      "which of them `volume clone` and `volume delete` act on",
+                      name, *pool_names.begin(), *pool_names.rbegin());
+  }
+  return status;
+}
+
+Status Catalog::index_pairs(Duration timeout) {
+  // Stores the membership first, so that emptying the store from now on is noticed.
+  Result<Membership> membership = read_membership();
+  if (membership && membership->revision == 0) {
+    const Status stored = update_membership([](Membership&) { return Status(); });
+    membership = stored ? read_membership() : forward_error(stored);
+  }
+  if (!membership) return forward_error(membership);
+  if (membership->is_indexed()) return {};
+  const std::vector<PoolLocator> pools = membership->list_member_pools(PairState::kIndexing);
+  if (pools.empty()) {
+    return make_error(ErrorCode::kUnavailable, "a pair that is being added is missing from {}",
+                      membership->config->path);
+  }
+  for (const PoolLocator& pool : pools) {
+    if (Status fenced = fence_pool(pool, timeout); !fenced) return fenced;
+  }
+  Status status = synchronize_pools(pools, timeout);
+  if (!status && status.error().code != ErrorCode::kAlreadyExists) return status;
+  return update_membership([&pools](Membership& current) {
+    for (const PoolLocator& pool : pools) {
+      PairState& state = current.states[pool.get_pair().name];
+      if (state == PairState::kIndexing && current.revision != 0) state = PairState::kActive;
+    }
+    return Status();
+  });
+}
+
+Result<PoolLocator> Catalog::search_pools(const std::string& name, Duration timeout) {
+  const Result<Membership> membership = read_membership();
+  if (!membership) return forward_error(membership);
+  const std::vector<PoolLocator> pools = membership->list_member_pools();
+  const auto contents = pools_.query_pools(pools, make_family_selector(name), timeout);
+  Error error = make_missing_volume_error(name).error();
+  for (size_t index = 0; index < pools.size(); ++index) {
+    if (!contents[index]) {
+      error = contents[index].error();
+      error.message.insert(0, fmt::format("cannot find volume '{}': ", name));
+    } else if (!contents[index]->volumes().empty()) {
+      const Correction entry{split_snapshot_name(name).first, 0, pools[index].get_pool().name};
+      const Status applied = apply_corrections(store_, {&entry, 1});
+      if (!applied) return forward_error(applied);
+      return pools[index];
+    }
+  }
+  return std::unexpected(error);
+}
+
+std::string make_family_selector(const std::string& name) {
+  return split_snapshot_name(name).first + kSnapshotSeparator;
+}
+
+const proto::VolumeInfo* find_volume_info(const proto::QueryResult& contents,
+                                          const std::string& name) {
+  const auto volume = std::ranges::find(contents.volumes(), name, &proto::VolumeInfo::name);
+  return volume == contents.volumes().end() ? nullptr : &*volume;
+}
+
+}  // namespace pairstore

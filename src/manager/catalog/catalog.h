@@ -1,0 +1,56 @@
+// The map from volume names to pools. docs/formats/catalog.md describes the keys and the protocol.
+#pragma once
+
+#include "manager/catalog/cluster_file.h"
+#include "manager/catalog/membership.h"
+#include "manager/catalog/pool_gateway.h"
+
+namespace pairstore {
+
+inline constexpr const char* kVolumePrefix = "volumes/";
+inline constexpr const char* kIntentPrefix = "intents/";
+
+// Thread-safe, and shares its store with other managers. A volume and its snapshots are in one pool
+// and have one entry, under the volume's name, which remains while any of them exists.
+class Catalog {
+ public:
+  Catalog(ClusterFile& cluster_file, KeyValueStore& store, PoolGateway& pools)
+      : cluster_file_(cluster_file), store_(store), pools_(pools) {}
+
+  Result<Membership> read_membership();
+  // Applies update to the current membership until the result has been stored.
+  Status update_membership(const std::function<Status(Membership&)>& update);
+
+  // Returns the pool for a volume or snapshot. Asks the pools if the name has no entry.
+  Result<PoolLocator> locate_volume(const std::string& name, Duration timeout);
+  Result<PoolLocator> find_member_pool(const std::string& pool_name);
+
+  // Sets the entry of a volume after a move's cutover, unless it has left destination again.
+  Status record_move(const std::string& name, const PoolLocator& destination, Duration timeout);
+  // family is what pool, the entry for name, has reported. If the volume has moved since the entry
+  // was read, waits for the new entry and returns true.
+  Result<bool> wait_for_cutover(const std::string& name, const PoolLocator& pool,
+                                const proto::QueryResult& family, Duration timeout);
+
+  // Makes pool refuse the command of every change that has started so far.
+  Status fence_pool(const PoolLocator& pool, Duration timeout);
+  // Makes the entries for pools match their contents. Reports pools that do not answer and names
+  // that are in two pools, after it has corrected all other entries.
+  Status synchronize_pools(const std::vector<PoolLocator>& pools, Duration timeout);
+  // Makes every kIndexing pair kActive.
+  Status index_pairs(Duration timeout);
+
+ private:
+  Result<PoolLocator> search_pools(const std::string& name, Duration timeout);
+
+  ClusterFile& cluster_file_;
+  KeyValueStore& store_;
+  PoolGateway& pools_;
+};
+
+// Selects the volume of a volume or snapshot name, and all of its snapshots.
+std::string make_family_selector(const std::string& name);
+const proto::VolumeInfo* find_volume_info(const proto::QueryResult& contents,
+                                          const std::string& name);
+
+}  // namespace pairstore

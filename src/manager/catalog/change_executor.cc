@@ -1,0 +1,244 @@
+#include "manager/catalog/change_executor.h"
+
+#include <absl/strings/numbers.h>
+
+#include <ctime>
+
+#include "protocol/api/json.h"
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+namespace {
+
+using SteadyClock = std::chrono::steady_clock;
+
+constexpr const char* kRequestPrefix = "requests/";
+constexpr std::time_t kRequestIdLifetimeSeconds = 24 * 3600;
+// Decides only when an intent is resolved. Resolving that of a live manager makes it retry.
+constexpr Duration kIntentTimeout = std::chrono::seconds(1);
+constexpr Duration kIntentPollInterval = std::chrono::milliseconds(10);
+constexpr size_t kMinAttemptCount = 4;
+
+struct Intent {
+  std::string name;
+  std::string pool;
+  Change::Kind kind{};
+  std::string request_key;
+  std::string nonce;  // Makes each stored intent unique.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Intent, name, pool, kind, request_key, nonce)
+
+std::string make_key(const char* prefix, const std::string& name) {
+  return prefix + split_snapshot_name(name).first;
+}
+
+}  // namespace
+
+struct ChangeExecutor::NameState {
+  Membership membership;
+  StoredValue entry;
+  std::string request_key;
+  bool is_applied;
+};
+
+Status ChangeExecutor::execute_change(const Change& change, const std::string& request_id,
+                                      Duration timeout) {
+  if (Status valid = validate_volume_or_snapshot_name(change.name); !valid) return valid;
+  const std::string unique_id = request_id.empty() ? generate_random_hex(16) : request_id;
+  const auto deadline = SteadyClock::now() + timeout;
+  for (size_t count = 0; count < kMinAttemptCount || SteadyClock::now() < deadline; ++count) {
+    const Result<NameState> state = read_unlocked_state(change.name, unique_id, timeout);
+    if (!state) return forward_error(state);
+    if (state->is_applied) return {};
+    const Result<bool> is_applied = attempt_change(change, *state, timeout);
+    if (!is_applied) return forward_error(is_applied);
+    if (*is_applied) return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "other requests keep changing '{}'; retry later",
+                    change.name);
+}
+
+Result<bool> ChangeExecutor::is_change_applied(const std::string& name,
+                                               const std::string& request_id, Duration timeout) {
+  const Result<NameState> state = read_unlocked_state(name, request_id, timeout);
+  if (!state) return forward_error(state);
+  return state->is_applied;
+}
+
+Status ChangeExecutor::resolve_abandoned_intents(StoredValues& previous_intents, Duration timeout) {
+  Result<StoredValues> intents = store_.read_prefix(kIntentPrefix);
+  if (!intents) return forward_error(intents);
+  Status first_error;
+  for (const auto& [name, intent] : *intents) {
+    if (previous_intents[name].value != intent.value) continue;
+    const Status status = complete_intent(intent.value, std::nullopt, timeout);
+    if (first_error) first_error = status;
+  }
+  previous_intents = std::move(*intents);
+  return first_error;
+}
+
+Status ChangeExecutor::expire_request_ids() {
+  const Result<StoredValues> requests = store_.read_prefix(kRequestPrefix);
+  if (!requests) return forward_error(requests);
+  std::vector<Transaction> deletions;
+  for (const auto& [key, request] : *requests) {
+    std::time_t unix_time = 0;
+    if (absl::SimpleAtoi(request.value, &unix_time) &&
+        unix_time > std::time(nullptr) - kRequestIdLifetimeSeconds) {
+      continue;
+    }
+    if (deletions.empty() || deletions.back().writes.size() == kMaxTransactionSize) {
+      deletions.emplace_back();
+    }
+    deletions.back().writes[kRequestPrefix + key] = std::nullopt;
+  }
+  for (const Transaction& deletion : deletions) {
+    if (const auto result = store_.commit_transaction(deletion); !result) {
+      return forward_error(result);
+    }
+  }
+  return {};
+}
+
+Result<ChangeExecutor::NameState> ChangeExecutor::read_unlocked_state(const std::string& name,
+                                                                      const std::string& request_id,
+                                                                      Duration timeout) {
+  const std::string request_key = fmt::format("{}{}/{}", kRequestPrefix, request_id, name);
+  std::string awaited_intent;
+  SteadyClock::time_point intent_deadline;
+  while (true) {
+    const auto values = store_.read_keys({make_key(kIntentPrefix, name), kMembershipKey,
+                                          make_key(kVolumePrefix, name), request_key});
+    if (!values) return forward_error(values);
+    const StoredValue& intent = values->at(0);
+    if (!intent.is_present()) {
+      return NameState{.membership = Membership::decode(cluster_file_.load_config(), values->at(1)),
+                       .entry = values->at(2),
+                       .request_key = request_key,
+                       .is_applied = values->at(3).is_present()};
+    }
+    if (std::exchange(awaited_intent, intent.value) != intent.value) {
+      intent_deadline = SteadyClock::now() + kIntentTimeout;
+    }
+    if (SteadyClock::now() < intent_deadline) {
+      std::this_thread::sleep_for(kIntentPollInterval);
+    } else if (const Status status = complete_intent(intent.value, std::nullopt, timeout);
+               !status) {
+      return forward_error(status);
+    }
+  }
+}
+
+Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameState& state,
+                                            Duration timeout) {
+  if (change.choose_pool && !state.membership.is_indexed()) {
+    const Status indexed = catalog_.index_pairs(timeout);
+    if (indexed) return false;
+    return make_error(indexed.error().code, "cannot check that the volume name '{}' is unused: {}",
+                      change.name, indexed.error().message);
+  }
+  if (!change.choose_pool && !state.entry.is_present()) {
+    const std::string name = change.kind == Change::Kind::kCreation
+                                 ? split_snapshot_name(change.name).first
+                                 : change.name;
+    const Result<PoolLocator> pool = catalog_.locate_volume(name, timeout);
+    if (!pool) return forward_error(pool);
+    return false;
+  }
+  // The generation is read before the intent is written. Whoever has seen the intent and then
+  // fences the pool therefore knows that the command can no longer be applied.
+  const Result<LocatedFamily> target = select_target(change, state, timeout);
+  if (has_moved(target)) return false;
+  if (!target) return forward_error(target);
+  proto::Command command = change.command;
+  command.set_expected_catalog_generation(target->contents.catalog_generation());
+
+  const std::string intent_key = make_key(kIntentPrefix, change.name);
+  const std::string intent =
+      nlohmann::json(Intent{change.name, target->pool.get_pool().name, change.kind,
+                            state.request_key, generate_random_hex(8)})
+          .dump();
+  Result<bool> is_committed = store_.commit_transaction(
+      {.expected_revisions = {{intent_key, 0},
+                              {state.request_key, 0},
+                              {kMembershipKey, state.membership.revision},
+                              {make_key(kVolumePrefix, change.name), state.entry.revision}},
+       .writes = {{intent_key, intent}}});
+  if (!is_committed || !*is_committed) return is_committed;
+
+  Status status = pools_.execute_command(target->pool, command, timeout);
+  if (!status && status.error().is_retryable()) {
+    status.error().message.insert(0, "the change may or may not have been applied: ");
+    return forward_error(status);
+  }
+  // The pool's answer stands. If the completion fails, a reconciler repeats it.
+  std::ignore = complete_intent(intent, status.has_value(), timeout);
+  if (!status && status.error().code == ErrorCode::kNotFound && !change.choose_pool &&
+      has_moved(select_target(change, state, timeout))) {
+    return false;
+  }
+  if (status || status.error().code == ErrorCode::kStaleRequest) return status.has_value();
+  return forward_error(status);
+}
+
+Result<LocatedFamily> ChangeExecutor::select_target(const Change& change, const NameState& state,
+                                                    Duration timeout) {
+  std::optional<LocatedFamily> snapshots;
+  if (state.entry.is_present()) {
+    auto target = query_target(catalog_.find_member_pool(state.entry.value), change.name, timeout);
+    if (!target) return target;
+    const auto is_outdated =
+        catalog_.wait_for_cutover(change.name, target->pool, target->contents, timeout);
+    if (!is_outdated) return forward_error(is_outdated);
+    if (*is_outdated) return make_error(ErrorCode::kMoved, "'{}' has moved", change.name);
+    const bool exists = find_volume_info(target->contents, change.name) != nullptr;
+    if (change.kind != Change::Kind::kCreation) {
+      return exists ? target : make_missing_volume_error(change.name);
+    }
+    if (exists) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "{} '{}' already exists in pool {}; choose another name",
+                        get_volume_kind(change.name), change.name, state.entry.value);
+    }
+    if (!change.choose_pool) return target;
+    if (!target->contents.volumes().empty()) snapshots = *target;
+  }
+  return query_target(change.choose_pool(state.membership, snapshots), change.name, timeout);
+}
+
+Result<LocatedFamily> ChangeExecutor::query_target(const Result<PoolLocator>& pool,
+                                                   const std::string& name, Duration timeout) {
+  if (!pool) return forward_error(pool);
+  auto family = pools_.query_pool(*pool, make_family_selector(name), timeout);
+  if (!family) return forward_error(family);
+  return LocatedFamily{*pool, std::move(*family)};
+}
+
+Status ChangeExecutor::complete_intent(const std::string& encoded_intent,
+                                       std::optional<bool> is_applied, Duration timeout) {
+  const auto intent = nlohmann::json::parse(encoded_intent).get<Intent>();
+  const Result<PoolLocator> pool = catalog_.find_member_pool(intent.pool);
+  if (pool && !is_applied.has_value()) {
+    if (Status fenced = catalog_.fence_pool(*pool, timeout); !fenced) return fenced;
+  }
+  const Result<LocatedFamily> target = query_target(pool, intent.name, timeout);
+  if (!target) return forward_error(target);
+
+  const std::string intent_key = make_key(kIntentPrefix, intent.name);
+  Transaction completion{.expected_values = {{intent_key, encoded_intent}},
+                         .writes = {{intent_key, std::nullopt}}};
+  auto& entry = completion.writes[make_key(kVolumePrefix, intent.name)];
+  const bool is_in_cutover = !target->contents.moving_names().empty();
+  if (!target->contents.volumes().empty() || is_in_cutover) entry = intent.pool;
+  // An update with an unknown outcome counts as not applied, because repeating it is harmless.
+  const bool exists = find_volume_info(target->contents, intent.name) != nullptr;
+  if (is_applied.value_or(!is_in_cutover && intent.kind == (exists ? Change::Kind::kCreation
+                                                                   : Change::Kind::kDeletion))) {
+    completion.writes[intent.request_key] = std::to_string(std::time(nullptr));
+  }
+  const Result<bool> is_committed = store_.commit_transaction(completion);
+  return is_committed ? Status() : forward_error(is_committed);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "manager/catalog/catalog.h"
+
+namespace pairstore {
+
+// What one pool holds of a volume and its snapshots.
+struct LocatedFamily {
+  PoolLocator pool;
+  proto::QueryResult contents;
+};
+
+// One pool command on one volume or snapshot.
+struct Change {
+  enum class Kind : uint8_t { kCreation, kUpdate, kDeletion };
+
+  Kind kind = Kind::kUpdate;
+  std::string name;  // Of the volume or snapshot that command creates, updates or deletes.
+  proto::Command command;
+  // Only for a new volume. The argument has the remaining snapshots of its name, if any.
+  std::function<Result<PoolLocator>(const Membership&, const std::optional<LocatedFamily>&)>
+      choose_pool;
+};
+
+// Applies each change in three steps: an intent record, which locks the volume's name, the pool
+// command, and a completion that sets the catalog entry. Any manager can resolve the intent of a
+// manager that has crashed or is frozen. Thread-safe.
+class ChangeExecutor {
+ public:
+  ChangeExecutor(ClusterFile& cluster_file, KeyValueStore& store, PoolGateway& pools,
+                 Catalog& catalog)
+      : cluster_file_(cluster_file), store_(store), pools_(pools), catalog_(catalog) {}
+
+  // Succeeds without effect if a change with the same non-empty request_id has been applied.
+  Status execute_change(const Change& change, const std::string& request_id, Duration timeout);
+  // Waits for any intent on name, and then tells whether the change with request_id was applied.
+  Result<bool> is_change_applied(const std::string& name, const std::string& request_id,
+                                 Duration timeout);
+
+  // Resolves the intents that are in previous_intents and unchanged, and replaces previous_intents.
+  Status resolve_abandoned_intents(StoredValues& previous_intents, Duration timeout);
+  // Forgets the request IDs that are older than a day.
+  Status expire_request_ids();
+
+ private:
+  struct NameState;
+
+  Result<NameState> read_unlocked_state(const std::string& name, const std::string& request_id,
+                                        Duration timeout);
+  // Returns false if the change has certainly not been applied and must be attempted again.
+  Result<bool> attempt_change(const Change& change, const NameState& state, Duration timeout);
+  Result<LocatedFamily> select_target(const Change& change, const NameState& state,
+                                      Duration timeout);
+  Result<LocatedFamily> query_target(const Result<PoolLocator>& pool, const std::string& name,
+                                     Duration timeout);
+  // is_applied is the answer to the intent's command. Without one, the pool is fenced first.
+  Status complete_intent(const std::string& encoded_intent, std::optional<bool> is_applied,
+                         Duration timeout);
+
+  ClusterFile& cluster_file_;
+  KeyValueStore& store_;
+  PoolGateway& pools_;
+  Catalog& catalog_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,180 @@
+#include <absl/strings/escaping.h>
+
+#include "config/tls_config.h"
+#include "manager/catalog/key_value_store.h"
+#include "protocol/api/http_client.h"
+#include "protocol/api/messages.h"
+#include "runtime/tls/tls_contexts.h"
+
+namespace pairstore {
+namespace {
+
+// The number is the version of the catalog's format.
+constexpr std::string_view kRootPrefix = "/pairstore/1/";
+constexpr Duration kMemberTimeout = std::chrono::seconds(4);
+// Members are tried in turn for this long, which outlasts an election.
+constexpr Duration kRetryPeriod = std::chrono::seconds(5);
+constexpr Duration kRetryInterval = std::chrono::milliseconds(20);
+
+std::string encode_key(const std::string& key) {
+  return absl::Base64Escape(std::string(kRootPrefix) + key);
+}
+
+std::string decode_base64(const std::string& text) {
+  std::string bytes;
+  if (!absl::Base64Unescape(text, &bytes)) throw std::invalid_argument("invalid Base64");
+  return bytes;
+}
+
+// The gateway omits members that are empty, zero or false, and writes 64-bit integers as strings.
+struct TransactionReply {
+  bool has_succeeded = false;
+  StoredValues values;  // Of all range requests.
+};
+
+Result<TransactionReply> parse_reply(const std::string& text) try {
+  Json reply = Json::parse(text);
+  TransactionReply result{.has_succeeded = reply.value("succeeded", false)};
+  for (Json& response : reply["responses"]) {
+    for (const Json& entry : response["response_range"]["kvs"]) {
+      result.values[decode_base64(entry.at("key")).substr(kRootPrefix.size())] = {
+          .value = decode_base64(entry.value("value", "")),
+          .revision = std::stoull(entry.at("mod_revision").get<std::string>())};
+    }
+  }
+  return result;
+} catch (const std::exception& error) {
+  return make_error(ErrorCode::kProtocolError, "malformed reply: {}", error.what());
+}
+
+class EtcdStore final : public KeyValueStore {
+ public:
+  EtcdStore(const ClusterConfig& config, const std::string& manager_name)
+      : members_(config.etcd_members),
+        identity_(get_tls_options(config, manager_name)),
+        idle_clients_(members_.size()) {
+    for (EtcdMemberConfig& member : members_) {
+      member.address = add_tls_options(config, member.name, member.address);
+    }
+  }
+
+  Result<std::vector<StoredValue>> read_keys(const std::vector<std::string>& keys) override {
+    Json request;
+    for (const std::string& key : keys) {
+      request["success"].emplace_back()["request_range"]["key"] = encode_key(key);
+    }
+    auto reply = send_transaction(request);
+    if (!reply) return forward_error(reply);
+    std::vector<StoredValue> values;
+    values.reserve(keys.size());
+    for (const std::string& key : keys) values.push_back(reply->values[key]);
+    return values;
+  }
+
+  Result<StoredValues> read_prefix(const std::string& prefix) override {
+    std::string end_key = prefix;
+    ++end_key.back();
+    Json request;
+    request["success"][0]["request_range"] = {{"key", encode_key(prefix)},
+                                              {"range_end", encode_key(end_key)}};
+    auto reply = send_transaction(request);
+    if (!reply) return forward_error(reply);
+    StoredValues values;
+    for (auto& [key, value] : reply->values) {
+      if (key.starts_with(prefix)) values[key.substr(prefix.size())] = std::move(value);
+    }
+    return values;
+  }
+
+  Result<bool> commit_transaction(const Transaction& transaction) override {
+    Json request = Json::object();
+    for (const auto& [key, revision] : transaction.expected_revisions) {
+      request["compare"].push_back(
+          {{"key", encode_key(key)}, {"target", "MOD"}, {"mod_revision", revision}});
+    }
+    for (const auto& [key, value] : transaction.expected_values) {
+      request["compare"].push_back(
+          {{"key", encode_key(key)}, {"target", "VALUE"}, {"value", absl::Base64Escape(value)}});
+    }
+    for (const auto& [key, value] : transaction.writes) {
+      Json& write =
+          request["success"].emplace_back()[value ? "request_put" : "request_delete_range"];
+      write["key"] = encode_key(key);
+      if (value) write["value"] = absl::Base64Escape(*value);
+    }
+    const auto reply = send_transaction(request);
+    if (!reply) return forward_error(reply);
+    return reply->has_succeeded;
+  }
+
+ private:
+  Result<TransactionReply> send_transaction(const Json& request) {
+    const std::string body = format_json(request);
+    const auto deadline = std::chrono::steady_clock::now() + kRetryPeriod;
+    const size_t first_index = preferred_index_;
+    for (size_t attempt = 0;; ++attempt) {
+      const size_t index = (first_index + attempt) % members_.size();
+      Result<TransactionReply> reply = send_to_member(index, body);
+      if (reply) {
+        preferred_index_ = index;
+        return reply;
+      }
+      if (attempt + 1 >= members_.size() && std::chrono::steady_clock::now() >= deadline) {
+        return make_error(ErrorCode::kUnavailable,
+                          "the catalog is unavailable: {} at {}: {}; check that a majority of the "
+                          "etcd members is running",
+                          members_[index].name, members_[index].address.to_string(),
+                          reply.error().message);
+      }
+      std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
+
+  Result<TransactionReply> send_to_member(size_t index, const std::string& body) {
+    Result<std::unique_ptr<httplib::Client>> client = acquire_client(index);
+    if (!client) return forward_error(client);
+    const httplib::Result result = (*client)->Post("/v3/kv/txn", body, kJsonContentType);
+    if (const std::scoped_lock lock(mutex_); result) {
+      idle_clients_[index].push_back(std::move(*client));
+    } else {
+      idle_clients_[index].clear();
+      return make_error(ErrorCode::kUnavailable, "{}", describe_http_error(result.error()));
+    }
+    if (result->status == 200) return parse_reply(result->body);
+    return make_error(ErrorCode::kUnavailable, "HTTP status {}: {:.200}", result->status,
+                      result->body);
+  }
+
+  Result<std::unique_ptr<httplib::Client>> acquire_client(size_t index) {
+    std::unique_ptr<httplib::Client> client;
+    if (const std::scoped_lock lock(mutex_); !idle_clients_[index].empty()) {
+      client = std::move(idle_clients_[index].back());
+      idle_clients_[index].pop_back();
+      return client;
+    }
+    client = create_http_client(members_[index].address, kMemberTimeout);
+    client->set_keep_alive(true);
+    if (SSL_CTX* context = client->ssl_context()) {
+      if (auto status = present_certificate(*context, identity_); !status) {
+        return forward_error(status);
+      }
+    }
+    return client;
+  }
+
+  std::vector<EtcdMemberConfig> members_;
+  const TlsOptions identity_;
+  std::atomic<size_t> preferred_index_ = 0;
+  std::mutex mutex_;
+  // By member. There is at most one for each calling thread.
+  std::vector<std::vector<std::unique_ptr<httplib::Client>>> idle_clients_;
+};
+
+}  // namespace
+
+std::unique_ptr<KeyValueStore> create_etcd_store(const ClusterConfig& config,
+                                                 const std::string& manager_name) {
+  return std::make_unique<EtcdStore>(config, manager_name);
+}
+
+}  // namespace pairstore

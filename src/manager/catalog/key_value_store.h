@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/api/credentials.h"
+
+namespace pairstore {
+
+// Of the last change to a key. 0 means that the key is absent.
+using Revision = uint64_t;
+
+struct StoredValue {
+  std::string value;
+  Revision revision = 0;
+
+  [[nodiscard]] bool is_present() const { return revision != 0; }
+};
+using StoredValues = std::map<std::string, StoredValue>;
+
+// etcd's default limit on the conditions of a transaction, and on its writes.
+inline constexpr size_t kMaxTransactionSize = 128;
+
+struct Transaction {
+  std::map<std::string, Revision> expected_revisions;
+  std::map<std::string, std::string> expected_values;        // Not empty.
+  std::map<std::string, std::optional<std::string>> writes;  // nullopt deletes the key.
+};
+
+// A linearizable store. Its methods block and are thread-safe.
+class KeyValueStore {
+ public:
+  virtual ~KeyValueStore() = default;
+
+  // Reads all keys at one point. The result is in their order.
+  virtual Result<std::vector<StoredValue>> read_keys(const std::vector<std::string>& keys) = 0;
+  // The keys of the result lack prefix, which ends with a slash.
+  virtual Result<StoredValues> read_prefix(const std::string& prefix) = 0;
+  // Returns false if a revision or value differs. That includes a change by this very transaction,
+  // if it was sent again after a lost reply.
+  virtual Result<bool> commit_transaction(const Transaction& transaction) = 0;
+
+  Result<StoredValue> read_key(const std::string& key) {
+    const auto values = read_keys({key});
+    if (!values) return forward_error(values);
+    return values->front();
+  }
+};
+
+// Uses the JSON gateway of whichever member answers. With TLS, presents the manager's certificate.
+std::unique_ptr<KeyValueStore> create_etcd_store(const ClusterConfig& config,
+                                                 const std::string& manager_name);
+std::unique_ptr<KeyValueStore> create_memory_store();
+
+}  // namespace pairstore

@@ -1,0 +1,1 @@
+pairstore_add_library(manager_moves pairstore_host_client)

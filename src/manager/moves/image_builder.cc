@@ -1,0 +1,196 @@
+#include "manager/moves/image_builder.h"
+
+#include <ranges>
+#include <set>
+
+#include "base/test_hooks.h"
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+namespace {
+
+using proto::MoveImage;
+using proto::MoveItem;
+
+bool is_volume(const MoveImage& image) { return image.item().kind() == MoveItem::VOLUME; }
+
+bool is_complete(const MoveImage& image) {
+  return image.copied_offset() == image.item().size_bytes();
+}
+
+// Returns the latest earlier snapshot of the item's volume or else of its lineage, or 0. A larger
+// base would leave data beyond the item's end.
+VolumeId choose_base(const ImageMap& earlier_images, const MoveItem& item) {
+  VolumeId lineage_base_id = 0;
+  for (const auto& [base_id, image] : std::views::reverse(earlier_images)) {
+    const MoveItem& base = image.item();
+    if (is_volume(image) || base.lineage_id() != item.lineage_id() ||
+        base.size_bytes() > item.size_bytes()) {
+      continue;
+    }
+    if (split_snapshot_name(base.name()).first == split_snapshot_name(item.name()).first) {
+      return base_id;
+    }
+    lineage_base_id = std::max(lineage_base_id, base_id);
+  }
+  return lineage_base_id;
+}
+
+// Keeps the existing images that are still usable. The new ones have no volume_id. A volume always
+// gets a new image, which the delayed writes of an earlier round cannot reach.
+ImageMap plan_images(const proto::MoveQueryResult& listing, const ImageMap& existing_images) {
+  ImageMap images;
+  for (const MoveItem& item : listing.items()) {
+    MoveImage image;
+    const auto existing = existing_images.find(item.id());
+    if (existing != existing_images.end() && item.kind() != MoveItem::VOLUME &&
+        (is_complete(existing->second) || existing->second.base_item_id() == 0 ||
+         images.contains(existing->second.base_item_id()))) {
+      image = existing->second;
+    } else {
+      image.set_base_item_id(choose_base(images, item));
+    }
+    *image.mutable_item() = item;
+    images[item.id()] = std::move(image);
+  }
+  for (auto& [item_id, image] : images) {
+    if (!is_volume(image)) continue;
+    // This round's temporary snapshot, which has the highest ID. The write log has the rest.
+    image.set_base_item_id(choose_base(images, image.item()));
+    image.set_copied_offset(image.item().size_bytes());
+  }
+  return images;
+}
+
+Task<Result<proto::MoveQueryResult>> find_changes(MoveContext& context, const MoveImage& image,
+                                                  uint64_t offset) {
+  proto::MoveQuery query;
+  query.mutable_find_changes()->set_item_id(image.item().id());
+  query.mutable_find_changes()->set_base_id(image.base_item_id());
+  query.mutable_find_changes()->set_offset(offset);
+  return context.source.send_query(query);
+}
+
+ChangeSet collect_changes(const proto::MoveQueryResult& result) {
+  ChangeSet changes;
+  for (const proto::VolumeChanges& entry : result.changes()) changes.add_changes(entry);
+  return changes;
+}
+
+// Sets the total of the progress, and refuses to fill the destination, which would fail the writes
+// of its own hosts.
+Task<Status> check_required_space(MoveContext& context, const ImageMap& images) {
+  uint64_t required_bytes = 0;
+  for (const MoveImage& image : std::views::values(images)) {
+    for (uint64_t offset = image.copied_offset(); offset < image.item().size_bytes();) {
+      const auto result = co_await find_changes(context, image, offset);
+      if (!result) co_return forward_error(result);
+      required_bytes += collect_changes(*result).written_ranges.get_total_length();
+      offset = result->next_position();
+    }
+  }
+  context.progress.set_total_bytes(context.progress.copied_bytes() + required_bytes);
+  const auto listing = co_await context.destination.send_query(make_list_moves_query());
+  if (!listing) co_return forward_error(listing);
+  if (required_bytes <= listing->free_bytes()) co_return Status();
+  co_return make_error(ErrorCode::kNoSpace,
+                       "pool {} has {} bytes free, and the move needs {} more; free space there or "
+                       "choose another destination",
+                       context.move.destination.get_pool().name, listing->free_bytes(),
+                       required_bytes - listing->free_bytes());
+}
+
+Task<Status> put_image(MoveContext& context, MoveImage& image) {
+  proto::MoveCommand command;
+  *command.mutable_put_image() = image;
+  const Status status = co_await context.destination.execute_command(command);
+  if (!status || image.volume_id() != 0) co_return status;
+  record_probe("move.image_created");
+  auto stored = co_await list_images(context.destination, image.item().id());
+  if (!stored) co_return forward_error(stored);
+  image.set_volume_id((*stored)[image.item().id()].volume_id());
+  co_return Status();
+}
+
+Task<Status> copy_image(MoveContext& context, MoveImage& image) {
+  Status status = co_await put_image(context, image);
+  while (status && !is_complete(image)) {
+    const auto result = co_await find_changes(context, image, image.copied_offset());
+    if (!result) co_return forward_error(result);
+    const ChangeSet changes = collect_changes(*result);
+    co_await context.copier.submit_changes(image.item().id(), image.volume_id(), changes);
+    record_probe("move.changes_submitted");
+    status = co_await context.copier.wait_for_requests();
+    image.set_copied_offset(result->next_position());
+    if (status) status = co_await put_image(context, image);
+  }
+  co_return status;
+}
+
+// Deletes the existing images that the plan does not keep.
+Task<Status> delete_unused_images(MoveContext& context, const ImageMap& existing_images,
+                                  const ImageMap& images) {
+  for (const VolumeId item_id : std::views::keys(existing_images)) {
+    if (images.contains(item_id) && images.at(item_id).volume_id() != 0) continue;
+    proto::MoveCommand command;
+    command.set_delete_image_of_item(item_id);
+    const Status status = co_await context.destination.execute_command(command);
+    if (!status) co_return status;
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Result<ImageMap>> build_images(MoveContext& context) {
+  proto::MoveQuery query;
+  query.mutable_list_items();
+  const auto listing = co_await context.source.send_query(query);
+  if (!listing) co_return forward_error(listing);
+  if (listing->log_state() == proto::MoveQueryResult::INVALIDATED) {
+    co_return make_error(ErrorCode::kNotFound, "the items have changed since the round started");
+  }
+  const auto existing_images = co_await list_images(context.destination);
+  if (!existing_images) co_return existing_images;
+
+  ImageMap images = plan_images(*listing, *existing_images);
+  Status status = co_await delete_unused_images(context, *existing_images, images);
+  if (status) status = co_await check_required_space(context, images);
+  for (MoveImage& image : std::views::values(images)) {
+    const bool is_current = image.volume_id() != 0 && is_complete(image) &&
+                            existing_images->at(image.item().id()).item().SerializeAsString() ==
+                                image.item().SerializeAsString();
+    if (status && !is_current && !is_volume(image)) status = co_await copy_image(context, image);
+  }
+  for (MoveImage& image : std::views::values(images)) {
+    if (status && is_volume(image)) status = co_await put_image(context, image);
+  }
+  if (!status) co_return forward_error(status);
+  co_return images;
+}
+
+std::vector<VolumeId> select_retained_snapshots(const ImageMap& images) {
+  std::vector<VolumeId> retained_ids;
+  std::set<std::string> names_with_base;
+  for (const auto& [item_id, image] : std::views::reverse(images)) {
+    const MoveItem& item = image.item();
+    if (item.kind() != MoveItem::TEMPORARY_SNAPSHOT || names_with_base.contains(item.name())) {
+      continue;
+    }
+    retained_ids.push_back(item_id);
+    if (is_complete(image)) names_with_base.insert(item.name());
+  }
+  return retained_ids;
+}
+
+Task<Result<ImageMap>> list_images(MoveEndpoint& destination, VolumeId item_id) {
+  proto::MoveQuery query;
+  query.set_list_images(item_id);
+  const auto result = co_await destination.send_query(query);
+  if (!result) co_return forward_error(result);
+  ImageMap images;
+  for (const MoveImage& image : result->images()) images[image.item().id()] = image;
+  co_return images;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <map>
+
+#include "manager/moves/move_context.h"
+
+namespace pairstore {
+
+using ImageMap = std::map<VolumeId, proto::MoveImage>;  // By item ID.
+
+// The first part of a round: gives the destination an image of every item as of the round's start.
+// Each image starts as a clone of an earlier one, so only their differences are copied and stored.
+// Fails with kNotFound if an item is deleted meanwhile, or the source has forgotten the round.
+Task<Result<ImageMap>> build_images(MoveContext& context);
+
+// Returns the temporary snapshots that the next round can use as a base or continue to copy.
+std::vector<VolumeId> select_retained_snapshots(const ImageMap& images);
+
+Task<Result<ImageMap>> list_images(MoveEndpoint& destination, VolumeId item_id = 0);
+
+}  // namespace pairstore

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "manager/moves/move_endpoint.h"
+#include "manager/moves/range_copier.h"
+#include "manager/moves/volume_move.h"
+
+namespace pairstore {
+
+// Compares the bytes of two consecutive passes or rounds.
+constexpr bool is_converging(uint64_t previous_bytes, uint64_t bytes) {
+  return bytes <= previous_bytes / 4 * 3;
+}
+
+// What the steps of one run_move() share.
+struct MoveContext {
+  MoveContext(Runtime& runtime, const Move& running_move)
+      : clock(runtime),
+        move(running_move),
+        source(runtime, move.source, move.id),
+        destination(runtime, move.destination, move.id),
+        copier(runtime, source.get_client(), destination.get_client(), progress) {}
+
+  // Also renews the limit on the hosts' writes, and shows that this mover is alive.
+  Task<Result<proto::MoveQueryResult>> report_progress() {
+    proto::MoveQuery query;
+    *query.mutable_report_progress() = progress;
+    return source.send_query(query);
+  }
+
+  // Limits the hosts to half of the rate at which the mover has just copied, from the next report.
+  void slow_hosts(uint64_t copied_bytes, Duration duration) {
+    const double rate = static_cast<double>(copied_bytes) / to_seconds(duration + Duration(1));
+    progress.set_write_bytes_per_second(std::max(static_cast<uint64_t>(rate / 2), kMiB));
+  }
+
+  Clock& clock;
+  Move move;
+  MoveEndpoint source;
+  MoveEndpoint destination;
+  proto::MoveProgress progress;
+  RangeCopier copier;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "host/client/pool_client.h"
+
+namespace pairstore {
+
+// A mover's client of one pool, which stamps each message with the move ID and the round.
+class MoveEndpoint {
+ public:
+  // Outlasts a takeover and a full journal.
+  static constexpr Duration kRequestTimeout = std::chrono::seconds(15);
+
+  MoveEndpoint(Runtime& runtime, const PoolLocator& pool, uint64_t move_id)
+      : client_(create_pool_client(
+            runtime, pool, {.request_timeout = kRequestTimeout, .is_logging_enabled = false})),
+        move_id_(move_id) {}
+
+  [[nodiscard]] PoolClient& get_client() const { return *client_; }
+  void set_round(uint64_t round) { round_ = round; }
+
+  Task<Status> execute_command(proto::MoveCommand move_command) {
+    move_command.set_move_id(move_id_);
+    move_command.set_round(round_);
+    proto::Command command;
+    *command.mutable_move() = std::move(move_command);
+    return client_->execute_command(std::move(command));
+  }
+
+  Task<Result<proto::MoveQueryResult>> send_query(proto::MoveQuery query) {
+    query.set_move_id(move_id_);
+    query.set_round(round_);
+    return client_->query_move(std::move(query));
+  }
+
+  // A session that cannot be closed expires.
+  Task<> close_session() { std::ignore = co_await client_->close_session(std::chrono::seconds(1)); }
+
+ private:
+  std::unique_ptr<PoolClient> client_;
+  uint64_t move_id_;
+  uint64_t round_ = 0;
+};
+
+}  // namespace pairstore

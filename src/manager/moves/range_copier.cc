@@ -1,0 +1,96 @@
+#include "manager/moves/range_copier.h"
+
+#include "protocol/host_protocol.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kMaxRequestCount = 512;
+constexpr uint64_t kMaxBufferedBytes = 8 * kMiB;
+constexpr Duration kBurstDuration = std::chrono::milliseconds(10);
+
+}  // namespace
+
+void RangeSet::add_ranges(const google::protobuf::RepeatedField<uint64_t>& offsets_and_lengths) {
+  for (int index = 0; index + 1 < offsets_and_lengths.size(); index += 2) {
+    const uint64_t offset = offsets_and_lengths[index];
+    add_range(offset, offset + offsets_and_lengths[index + 1]);
+  }
+}
+
+void RangeSet::add_range(uint64_t begin, uint64_t end) {
+  auto range = end_offsets_.upper_bound(begin);
+  if (range != end_offsets_.begin() && std::prev(range)->second >= begin) --range;
+  for (; range != end_offsets_.end() && range->first <= end; range = end_offsets_.erase(range)) {
+    total_length_ -= range->second - range->first;
+    begin = std::min(begin, range->first);
+    end = std::max(end, range->second);
+  }
+  end_offsets_.emplace_hint(range, begin, end);
+  total_length_ += end - begin;
+}
+
+Task<> RangeCopier::submit_changes(VolumeId source_id, VolumeId destination_id,
+                                   const ChangeSet& changes) {
+  for (const auto& range : changes.zeroed_ranges.get_end_offsets()) {
+    if (!status_) co_return;
+    co_await reserve_request(0);
+    destination_.zero(destination_id, range.first, range.second - range.first,
+                      std::bind_front(&RangeCopier::finish_request, this, 0));
+  }
+  while (changes.zeroed_ranges.get_total_length() > 0 && request_count_ > 0) {
+    co_await condition_.wait();
+  }
+  for (const auto& range : changes.written_ranges.get_end_offsets()) {
+    for (uint64_t offset = range.first; offset < range.second && status_;) {
+      const uint64_t end = std::min(range.second, align_up(offset + 1, kMaxTransferSize));
+      co_await reserve_request(end - offset);
+      copy_range(source_id, destination_id, offset, end - offset);
+      offset = end;
+    }
+  }
+}
+
+Task<Status> RangeCopier::wait_for_requests() {
+  while (request_count_ > 0) co_await condition_.wait();
+  co_return std::exchange(status_, {});
+}
+
+Task<> RangeCopier::reserve_request(uint64_t buffer_size) {
+  if (bytes_per_second_ != 0) {
+    const TimePoint now = clock_.get_time();
+    next_request_time_ = std::max(next_request_time_, now - kBurstDuration) +
+                         Duration(buffer_size * std::nano::den / bytes_per_second_);
+    if (next_request_time_ > now) co_await sleep_for(clock_, next_request_time_ - now);
+  }
+  while (request_count_ == kMaxRequestCount || buffered_bytes_ + buffer_size > kMaxBufferedBytes) {
+    co_await condition_.wait();
+  }
+  ++request_count_;
+  buffered_bytes_ += buffer_size;
+}
+
+void RangeCopier::copy_range(VolumeId source_id, VolumeId destination_id, uint64_t offset,
+                             uint64_t length) {
+  const auto buffer = std::make_shared<UninitializedBytes>(length);
+  const auto on_copied = [this, buffer, length](Status status) {
+    finish_request(length, std::move(status));
+  };
+  source_.read(source_id, offset, buffer->get_bytes(), [=, this](Status status) {
+    if (status) {
+      destination_.write(destination_id, offset, buffer->get_bytes(), on_copied);
+    } else {
+      on_copied(std::move(status));
+    }
+  });
+}
+
+void RangeCopier::finish_request(uint64_t buffer_size, Status status) {
+  --request_count_;
+  buffered_bytes_ -= buffer_size;
+  if (status) progress_.set_copied_bytes(progress_.copied_bytes() + buffer_size);
+  if (status_) status_ = std::move(status);
+  condition_.notify_all();
+}
+
+}  // namespace pairstore

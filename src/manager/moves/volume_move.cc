@@ -1,0 +1,215 @@
+#include "manager/moves/volume_move.h"
+
+#include <set>
+
+#include "base/test_hooks.h"
+#include "host/client/pool_client_set.h"
+#include "manager/moves/cutover.h"
+
+namespace pairstore {
+namespace {
+
+using proto::Export;
+using proto::MoveCommand;
+
+constexpr Duration kReportInterval = std::chrono::milliseconds(250);
+
+class Mover {
+ public:
+  Mover(Runtime& runtime, const Move& move) : context_(runtime, move) {}
+
+  Task<Result<proto::MoveProgress>> complete_move() {
+    Result<Export> state = co_await read_export();
+    if (state && state->state() == Export::COPYING) {
+      const Status status = co_await copy_or_cancel(*state);
+      if (status) co_return co_await activate_destination();
+      state = co_await read_export();
+      if (state && state->state() == Export::COPYING) co_return forward_error(status);
+    }
+    if (!state) co_return forward_error(state);
+    if (state->state() != Export::CANCELLED) co_return co_await activate_destination();
+
+    MoveCommand command;
+    command.mutable_discard_import();
+    const Status status = co_await context_.destination.execute_command(command);
+    if (!status) co_return forward_error(status);
+    co_return make_error(ErrorCode::kCancelled, "{}", state->cancel_reason());
+  }
+
+  Task<> close_sessions() {
+    const Task<> source_closure = context_.source.close_session();
+    co_await context_.destination.close_session();
+    co_await source_closure;
+  }
+
+ private:
+  Task<Result<Export>> read_export() {
+    const auto listing = co_await context_.source.send_query(make_list_moves_query());
+    if (!listing) co_return forward_error(listing);
+    if (!listing->exports().empty()) co_return listing->exports(0);
+    // The source keeps a committed move until its import is activated, so an import that still
+    // exists can only be of a cancelled one.
+    Export forgotten;
+    forgotten.set_state(Export::CANCELLED);
+    forgotten.set_cancel_reason("the source pool has no record of the move");
+    co_return forgotten;
+  }
+
+  // Succeeds if it has committed. Cancels the move after an error that a retry would repeat.
+  Task<Status> copy_or_cancel(const Export& state) {
+    round_ = state.round();
+    context_.progress.set_copied_bytes(state.progress().copied_bytes());
+    context_.progress.set_total_bytes(state.progress().total_bytes());
+    const Task<> reporter = report_periodically();
+    Status status = co_await run_round(state);
+    while (!status && status.error().code == ErrorCode::kNotFound) {
+      status = co_await run_round(state);
+    }
+    if (status) co_return status;
+    Error& error = status.error();
+    if (error.code == ErrorCode::kSessionExpired) error.code = ErrorCode::kUnavailable;
+    if (error.is_retryable() || error.code == ErrorCode::kStaleRequest) co_return status;
+    MoveCommand command;
+    command.mutable_cancel_export()->set_reason(error.message);
+    const Status cancellation = co_await context_.source.execute_command(command);
+    co_return cancellation ? status : cancellation;
+  }
+
+  // Fails with kNotFound if another round is needed.
+  Task<Status> run_round(const Export& state) {
+    const TimePoint start_time = context_.clock.get_time();
+    const uint64_t initial_bytes = context_.progress.copied_bytes();
+    Status status = co_await start_round(state);
+    if (!status) co_return status;
+    context_.copier.limit_rate(state.max_bytes_per_second());
+    const Result<ImageMap> images = co_await build_images(context_);
+    if (!images) co_return forward_error(images);
+
+    context_.copier.limit_rate(0);
+    Cutover cutover(context_, *images);
+    status = co_await cutover.catch_up_and_commit();
+    if (status) hold_time_ = cutover.get_hold_time();
+    const uint64_t round_bytes = context_.progress.copied_bytes() - initial_bytes;
+    if (cutover.has_log_overflowed() &&
+        !is_converging(std::exchange(previous_round_bytes_, round_bytes), round_bytes)) {
+      context_.slow_hosts(round_bytes, context_.clock.get_time() - start_time);
+    }
+    co_return status;
+  }
+
+  // Fences the earlier rounds in the source before the destination, so that none of them can commit
+  // once this one changes an image.
+  Task<Status> start_round(const Export& state) {
+    context_.destination.set_round(0);
+    const Result<ImageMap> images = co_await list_images(context_.destination);
+    if (!images) co_return forward_error(images);
+    MoveCommand command;
+    const std::vector<VolumeId> retained_ids = select_retained_snapshots(*images);
+    command.mutable_start_round()->mutable_retained_ids()->Add(retained_ids.begin(),
+                                                               retained_ids.end());
+    context_.source.set_round(++round_);
+    context_.destination.set_round(round_);
+    const Status status = co_await context_.source.execute_command(command);
+    if (!status) {
+      context_.source.set_round(--round_);
+      co_return status;
+    }
+    record_probe("move.round_started");
+    command.mutable_open_import()->set_source_pool_name(context_.move.source.get_pool().name);
+    *command.mutable_open_import()->mutable_volume_names() = state.volume_names();
+    co_return co_await context_.destination.execute_command(command);
+  }
+
+  Task<Result<proto::MoveProgress>> activate_destination() {
+    record_probe("move.activation_requested");
+    MoveCommand command;
+    command.mutable_activate_import();
+    const Status status = co_await context_.destination.execute_command(command);
+    if (!status) co_return forward_error(status);
+    context_.progress.set_write_bytes_per_second(0);
+    if (hold_time_) {
+      context_.progress.set_cutover_microseconds((context_.clock.get_time() - *hold_time_) /
+                                                 std::chrono::microseconds(1));
+    }
+    co_return context_.progress;
+  }
+
+  Task<> report_periodically() {
+    while (true) {
+      co_await sleep_for(context_.clock, kReportInterval);
+      // The round's own requests fail too: its snapshots are deleted, or its round is fenced.
+      std::ignore = co_await context_.report_progress();
+    }
+  }
+
+  MoveContext context_;
+  uint64_t round_ = 0;
+  uint64_t previous_round_bytes_ = UINT64_MAX;
+  std::optional<TimePoint> hold_time_;
+};
+
+Task<Status> execute_once(MoveEndpoint endpoint, MoveCommand command) {
+  const Status status = co_await endpoint.execute_command(std::move(command));
+  co_await endpoint.close_session();
+  co_return status;
+}
+
+}  // namespace
+
+proto::MoveQuery make_list_moves_query(uint64_t move_id) {
+  proto::MoveQuery query;
+  query.set_move_id(move_id);
+  query.mutable_list_moves();
+  return query;
+}
+
+Task<Result<Move>> begin_move(Runtime& runtime, MoveRequest request) {
+  const std::string& destination_name = request.destination.get_pool().name;
+  if (request.source.get_pool().name == destination_name) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the volumes are already in pool {}",
+                         destination_name);
+  }
+  Move move{request.source, request.destination, runtime.generate_random() | 1};
+  const std::set names(request.volume_names.begin(), request.volume_names.end());
+  MoveCommand command;
+  MoveCommand::BeginExport& begin = *command.mutable_begin_export();
+  begin.mutable_volume_names()->Add(names.begin(), names.end());
+  *begin.mutable_destination() = make_pool_location(request.destination);
+  begin.set_max_bytes_per_second(request.max_bytes_per_second);
+
+  MoveEndpoint source(runtime, move.source, move.id);
+  const auto listing = co_await source.get_client().query_move(make_list_moves_query());
+  if (!listing) co_return forward_error(listing);
+  for (const Export& existing : listing->exports()) {
+    if (existing.state() == Export::COPYING && std::ranges::equal(existing.volume_names(), names) &&
+        existing.destination().pool_name() == destination_name) {
+      move.id = existing.move_id();
+      co_return move;
+    }
+  }
+  const Task<Status> execution = execute_once(std::move(source), command);
+  const Status status = co_await execution;
+  if (!status) co_return forward_error(status);
+  co_return move;
+}
+
+Task<Result<proto::MoveProgress>> run_move(Runtime& runtime, Move move) {
+  Mover mover(runtime, move);
+  const Result<proto::MoveProgress> result = co_await mover.complete_move();
+  co_await mover.close_sessions();
+  co_return result;
+}
+
+Task<Status> finish_move(Runtime& runtime, Move move, proto::MoveProgress progress) {
+  MoveCommand command;
+  *command.mutable_finish_export() = std::move(progress);
+  return execute_once(MoveEndpoint(runtime, move.source, move.id), command);
+}
+
+Task<Status> cancel_move(Runtime& runtime, Move move, std::string reason) {
+  MoveCommand command;
+  command.mutable_cancel_export()->set_reason(std::move(reason));
+  return execute_once(MoveEndpoint(runtime, move.source, move.id), command);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,112 @@
+#include "manager/routes/route.h"
+#include "protocol/host_rules.h"
+
+namespace pairstore {
+namespace {
+
+// Returns a number other than 0 from a string of at least 16 hexadecimal digits.
+uint64_t make_id(const std::string& digits) {
+  return std::stoull(digits.substr(0, 16), nullptr, 16) | 1U;
+}
+
+Json describe_host(const proto::HostRecord& host) {
+  return {{"name", host.name()},
+          {"credential_id", format_credential_id(host.credential_id())},
+          {"nqn", host.nqn()},
+          {"allow_nqn_alone", host.allows_nqn_alone()}};
+}
+
+Result<ApiResponse> respond_with_host(const Result<proto::HostRecord>& host) {
+  if (!host) return forward_error(host);
+  return make_json_response(describe_host(*host));
+}
+
+// Changes only the members that the body has.
+void read_nvme_identity(const ApiRequest& request, ObjectReader& body, proto::HostRecord& host) {
+  const std::string nqn = body.read_string("nqn");
+  if (request.body.contains("nqn")) host.set_nqn(nqn);
+  host.set_allows_nqn_alone(body.read_boolean("allow_nqn_alone").value_or(host.allows_nqn_alone()));
+}
+
+Result<ApiResponse> create_host(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  proto::HostRecord created;
+  created.set_name(body.read_string("name"));
+  // From the request ID, so that a repeated request recognizes its own host.
+  created.set_registration_id(make_id(request.id + generate_random_hex(8)));
+  created.set_credential_id(make_id(generate_random_hex(8)));
+  read_nvme_identity(request, body, created);
+  if (const Status status = body.check_keys({"name"}); !status) return forward_error(status);
+  const auto create = [&created](proto::HostRecord& host) -> Status {
+    if (is_host_deleted(host)) host.MergeFrom(created);
+    if (host.registration_id() == created.registration_id()) return {};
+    return make_error(ErrorCode::kAlreadyExists,
+                      "host '{}' already exists; 'pairstore host export' writes its host file",
+                      host.name());
+  };
+  return respond_with_host(manager.hosts.update_host(created.name(), create, request.timeout));
+}
+
+Result<ApiResponse> change_host(Manager& manager, const ApiRequest& request,
+                                const HostRegistry::Update& update) {
+  const auto update_existing = [&update](proto::HostRecord& host) {
+    return is_host_deleted(host) ? make_missing_host_error(host.name()) : update(host);
+  };
+  return respond_with_host(
+      manager.hosts.update_host(request.parameters.at("name"), update_existing, request.timeout));
+}
+
+Result<ApiResponse> update_host(Manager& manager, const ApiRequest& request) {
+  return change_host(manager, request, [&request](proto::HostRecord& host) {
+    ObjectReader body(request.body);
+    read_nvme_identity(request, body, host);
+    return body.check_keys();
+  });
+}
+
+Result<ApiResponse> rotate_credential(Manager& manager, const ApiRequest& request) {
+  return change_host(manager, request, [](proto::HostRecord& host) {
+    host.set_credential_id(make_id(generate_random_hex(8)));
+    return Status();
+  });
+}
+
+Result<ApiResponse> delete_host(Manager& manager, const ApiRequest& request) {
+  const auto mark_deleted = [](proto::HostRecord& host) -> Status {
+    if (host.version() == 0) return make_missing_host_error(host.name());
+    host.clear_credential_id();
+    host.clear_nqn();
+    host.clear_allows_nqn_alone();
+    return {};
+  };
+  const auto host =
+      manager.hosts.update_host(request.parameters.at("name"), mark_deleted, request.timeout);
+  return make_status_response(host ? Status() : forward_error(host));
+}
+
+Result<ApiResponse> show_host(Manager& manager, const ApiRequest& request) {
+  return respond_with_host(manager.hosts.find_host(request.parameters.at("name")));
+}
+
+Result<ApiResponse> list_hosts(Manager& manager, const ApiRequest& /*request*/) {
+  const Result<HostRecords> records = manager.hosts.list_hosts();
+  if (!records) return forward_error(records);
+  Json hosts = Json::array();
+  for (const auto& [name, host] : *records) {
+    if (!is_host_deleted(host)) hosts.push_back(describe_host(host));
+  }
+  return make_json_response({{"hosts", hosts}});
+}
+
+}  // namespace
+
+std::vector<Route> list_host_routes() {
+  return {{"GET", "/v1/hosts", Role::kReadOnly, list_hosts},
+          {"POST", "/v1/hosts", Role::kAdministrator, create_host},
+          {"GET", "/v1/hosts/{name}", Role::kReadOnly, show_host},
+          {"PATCH", "/v1/hosts/{name}", Role::kAdministrator, update_host},
+          {"DELETE", "/v1/hosts/{name}", Role::kAdministrator, delete_host},
+          {"POST", "/v1/hosts/{name}/credential", Role::kAdministrator, rotate_credential}};
+}
+
+}  // namespace pairstore

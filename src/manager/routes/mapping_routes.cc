@@ -1,0 +1,60 @@
+#include "manager/routes/route.h"
+
+namespace pairstore {
+namespace {
+
+Result<ApiResponse> change_access(Manager& manager, const ApiRequest& request,
+                                  const proto::AccessCommand& command) {
+  Change change{.name = request.parameters.at("name")};
+  *change.command.mutable_access() = command;
+  change.command.mutable_access()->set_volume_name(change.name);
+  return make_status_response(manager.changes.execute_change(change, request.id, request.timeout));
+}
+
+Result<ApiResponse> map_volume(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  proto::AccessCommand command;
+  command.mutable_map_volume()->set_is_read_only(body.read_boolean("read_only").value_or(false));
+  const Status status = body.check_keys();
+  const auto host =
+      status ? manager.hosts.find_host(request.parameters.at("host")) : forward_error(status);
+  if (!host) return forward_error(host);
+  *command.mutable_map_volume()->mutable_host() = *host;
+  return change_access(manager, request, command);
+}
+
+Result<ApiResponse> unmap_volume(Manager& manager, const ApiRequest& request) {
+  // A misspelled name must not look like a successful revocation.
+  const auto host = manager.hosts.find_host(request.parameters.at("host"));
+  if (!host) return forward_error(host);
+  proto::AccessCommand command;
+  command.set_unmap_host_name(host->name());
+  return change_access(manager, request, command);
+}
+
+Result<ApiResponse> set_shared(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  proto::AccessCommand command;
+  command.set_is_shared(body.read_boolean("shared").value_or(false));
+  if (const Status status = body.check_keys({"shared"}); !status) return forward_error(status);
+  return change_access(manager, request, command);
+}
+
+Result<ApiResponse> set_writer(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  proto::AccessCommand command;
+  command.set_writer_host_name(body.read_string("host"));
+  if (const Status status = body.check_keys({"host"}); !status) return forward_error(status);
+  return change_access(manager, request, command);
+}
+
+}  // namespace
+
+std::vector<Route> list_mapping_routes() {
+  return {{"PUT", "/v1/volumes/{name}/hosts/{host}", Role::kAdministrator, map_volume},
+          {"DELETE", "/v1/volumes/{name}/hosts/{host}", Role::kAdministrator, unmap_volume},
+          {"PUT", "/v1/volumes/{name}/shared", Role::kAdministrator, set_shared},
+          {"PUT", "/v1/volumes/{name}/writer", Role::kAdministrator, set_writer}};
+}
+
+}  // namespace pairstore

@@ -1,0 +1,207 @@
+#include <absl/algorithm/container.h>
+#include <absl/strings/numbers.h>
+
+#include <ranges>
+
+#include "config/topology.h"
+#include "manager/routes/volume_queries.h"
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+namespace {
+
+using proto::Export;
+
+struct LocatedMove {
+  PoolLocator source;
+  Export state;
+};
+
+Json describe_move(const PoolLocator& source, const Export& move) {
+  const proto::MoveProgress& progress = move.progress();
+  return {{"id", fmt::format("{:016x}-{}", move.move_id(), source.get_pool().name)},
+          {"volumes", std::vector(move.volume_names().begin(), move.volume_names().end())},
+          {"source", source.get_pool().name},
+          {"destination", move.destination().pool_name()},
+          {"state", absl::AsciiStrToLower(Export::State_Name(move.state()))},
+          {"round", move.round()},
+          {"copied_bytes", progress.copied_bytes()},
+          {"total_bytes", progress.total_bytes()},
+          {"write_limit_bytes_per_second", progress.write_bytes_per_second()},
+          {"cutover_ms", static_cast<double>(progress.cutover_microseconds()) / 1000},
+          {"cancel_reason", move.cancel_reason()}};
+}
+
+Result<LocatedMove> fetch_move(Manager& manager, const PoolLocator& source, uint64_t move_id,
+                               Duration timeout) {
+  const auto listing =
+      manager.pools.query_moves({source}, make_list_moves_query(move_id), timeout).front();
+  if (!listing) return forward_error(listing);
+  if (!listing->exports().empty()) return LocatedMove{source, listing->exports(0)};
+  return make_error(ErrorCode::kNotFound, "pool {} has no move {:016x}", source.get_pool().name,
+                    move_id);
+}
+
+Result<LocatedMove> fetch_requested_move(Manager& manager, const ApiRequest& request) {
+  const std::string& id = request.parameters.at("id");
+  const std::pair<std::string, std::string> parts = absl::StrSplit(id, absl::MaxSplits('-', 1));
+  const Result<PoolLocator> source = find_pool(manager.cluster_file.load_config(), parts.second);
+  uint64_t move_id = 0;
+  if (!source || !absl::SimpleHexAtoi(parts.first, &move_id) || move_id == 0) {
+    return make_error(ErrorCode::kNotFound, "there is no move '{}'; see GET /v1/moves", id);
+  }
+  return fetch_move(manager, *source, move_id, request.timeout);
+}
+
+Result<ApiResponse> make_move_response(const Result<LocatedMove>& move) {
+  if (!move) return forward_error(move);
+  return make_json_response(describe_move(move->source, move->state));
+}
+
+// Prefers the destination of a move of the first volume, so that a repeated request finds that
+// move.
+Result<PoolLocator> choose_destination(Manager& manager, const MoveRequest& move,
+                                       const std::string& target_name, Duration timeout) {
+  const Result<Membership> membership = manager.catalog.read_membership();
+  auto pools =
+      membership ? list_candidate_pools(*membership, target_name) : forward_error(membership);
+  if (!pools) return forward_error(pools);
+  if (target_name.empty()) {
+    std::erase_if(*pools, [&move](const PoolLocator& pool) {
+      return pool.get_pair().name == move.source.get_pair().name;
+    });
+  }
+  if (pools->empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no other pair is active; use `pairstore pair add`");
+  }
+  const auto listing =
+      manager.pools.query_moves({move.source}, make_list_moves_query(), timeout).front();
+  if (!listing) return forward_error(listing);
+  std::string expected_pool_name = move.source.get_pool().name;
+  for (const Export& other : listing->exports()) {
+    if (other.state() == Export::COPYING &&
+        absl::c_linear_search(other.volume_names(), move.volume_names.front())) {
+      expected_pool_name = other.destination().pool_name();
+    }
+  }
+  for (const PoolLocator& pool : *pools) {
+    if (pool.get_pool().name == expected_pool_name) return pool;
+  }
+  const Result<LocatedVolume> volume = fetch_volume(manager, move.volume_names.front(), timeout);
+  return manager.placer.choose_pool(*pools, volume ? volume->info.size_bytes() : 0);
+}
+
+Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  MoveRequest parameters{
+      .volume_names = body.read_strings("volumes"),
+      .max_bytes_per_second = body.read_count("max_bytes_per_second").value_or(0)};
+  const std::string target_name = body.read_string("to");
+  if (const Status status = body.check_keys({"volumes"}); !status) return forward_error(status);
+  const auto source = locate_common_pool(manager, parameters.volume_names, request.timeout);
+  if (!source) return forward_error(source);
+  parameters.source = *source;
+  const auto destination = choose_destination(manager, parameters, target_name, request.timeout);
+  if (!destination) return forward_error(destination);
+  parameters.destination = *destination;
+  // Reports an offline destination now, instead of leaving the move to wait for it.
+  const auto family =
+      manager.pools.query_pool(*destination, parameters.volume_names.front(), request.timeout);
+  if (!family) return forward_error(family);
+
+  const Result<Move> move = manager.pools.run_task<Move>(
+      [&](Runtime& runtime) { return begin_move(runtime, parameters); });
+  if (!move) return forward_error(move);
+  manager.moves.start_move(*move);
+  return make_move_response(fetch_move(manager, *source, move->id, request.timeout));
+}
+
+Result<ApiResponse> list_moves(Manager& manager, const ApiRequest& request) {
+  const Result<Membership> membership = manager.catalog.read_membership();
+  if (!membership) return forward_error(membership);
+  const std::vector<PoolLocator> pools = membership->list_member_pools();
+  const auto listings = manager.pools.query_moves(pools, make_list_moves_query(), request.timeout);
+  Json response{{"moves", Json::array()}, {"errors", Json::array()}};
+  for (size_t index = 0; index < pools.size(); ++index) {
+    if (!listings[index]) {
+      response["errors"].push_back(listings[index].error().message);
+      continue;
+    }
+    for (const Export& move : listings[index]->exports()) {
+      response["moves"].push_back(describe_move(pools[index], move));
+    }
+  }
+  return make_json_response(response);
+}
+
+Result<ApiResponse> show_move(Manager& manager, const ApiRequest& request) {
+  return make_move_response(fetch_requested_move(manager, request));
+}
+
+Result<ApiResponse> delete_move(Manager& manager, const ApiRequest& request) {
+  const Result<LocatedMove> found = fetch_requested_move(manager, request);
+  if (!found) return forward_error(found);
+  const Move move{.source = found->source, .id = found->state.move_id()};
+  return make_status_response(manager.pools.run_task<void>(
+      [&](Runtime& runtime) { return cancel_move(runtime, move, "an operator cancelled it"); }));
+}
+
+// Volumes that have snapshots with the same name and time were snapshotted together.
+std::vector<std::set<std::string>> group_volumes(const proto::QueryResult& contents) {
+  std::map<std::string, std::string> parents;  // A disjoint-set forest of volume names.
+  const auto find_root = [&parents](std::string name) {
+    while (parents.try_emplace(name, name).first->second != name) name = parents[name];
+    return name;
+  };
+  std::map<std::pair<std::string, int64_t>, std::string> first_volumes;  // By snapshot.
+  for (const proto::VolumeInfo& volume : contents.volumes()) {
+    const auto [name, snapshot_name] = split_snapshot_name(volume.name());
+    const std::string root = find_root(name);
+    if (snapshot_name.empty()) continue;
+    const auto first =
+        first_volumes.try_emplace({snapshot_name, volume.snapshot_unix_time()}, name);
+    parents[root] = find_root(first.first->second);
+  }
+  std::map<std::string, std::set<std::string>> groups;
+  for (const auto& [name, parent] : parents) groups[find_root(name)].insert(name);
+  const auto values = std::views::values(groups);
+  return {values.begin(), values.end()};
+}
+
+Result<ApiResponse> drain_pair(Manager& manager, const ApiRequest& request) {
+  const std::string& name = request.parameters.at("name");
+  const auto pools = find_pair_pools(manager.cluster_file.load_config(), name);
+  Status status = pools ? manager.catalog.index_pairs(request.timeout) : forward_error(pools);
+  if (!status) return forward_error(status);
+  status = manager.catalog.update_membership([&name](Membership& membership) -> Status {
+    if (std::exchange(membership.states[name], PairState::kDraining) == PairState::kUnused) {
+      return make_error(ErrorCode::kFailedPrecondition, "{} is unused; see `pairstore pair list`",
+                        name);
+    }
+    if (!membership.list_member_pools(PairState::kActive).empty()) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is the last active pair; add another with `pairstore pair add`", name);
+  });
+  Json groups = Json::array();
+  for (const PoolLocator& pool : *pools) {
+    if (status) status = manager.catalog.fence_pool(pool, request.timeout);
+    const auto contents =
+        status ? manager.pools.query_pool(pool, {}, request.timeout) : forward_error(status);
+    if (!contents) return forward_error(contents);
+    for (const auto& group : group_volumes(*contents)) groups.push_back(group);
+  }
+  return make_json_response({{"volume_groups", groups}});
+}
+
+}  // namespace
+
+std::vector<Route> list_move_routes() {
+  return {{"GET", "/v1/moves", Role::kReadOnly, list_moves},
+          {"POST", "/v1/moves", Role::kAdministrator, create_move},
+          {"GET", "/v1/moves/{id}", Role::kReadOnly, show_move},
+          {"DELETE", "/v1/moves/{id}", Role::kAdministrator, delete_move},
+          {"POST", "/v1/pairs/{name}/drain", Role::kAdministrator, drain_pair}};
+}
+
+}  // namespace pairstore

@@ -1,0 +1,107 @@
+#include "config/topology.h"
+#include "manager/routes/route.h"
+
+namespace pairstore {
+namespace {
+
+Result<ApiResponse> list_pairs(Manager& manager, const ApiRequest&) {
+  const Result<Membership> membership = manager.catalog.read_membership();
+  if (!membership) return forward_error(membership);
+  const Result<StoredValues> entries = manager.store->read_prefix(kVolumePrefix);
+  if (!entries) return forward_error(entries);
+  std::map<std::string, size_t> volume_counts;  // By pool name.
+  for (const auto& [name, entry] : *entries) ++volume_counts[entry.value];
+  Json pairs;
+  for (const PairConfig& pair : membership->config->pairs) {
+    size_t volume_count = 0;
+    for (const PoolConfig& pool : pair.pools) volume_count += volume_counts[pool.name];
+    pairs.push_back({{"name", pair.name},
+                     {"state", format_pair_state(membership->get_state(pair.name))},
+                     {"volume_count", volume_count}});
+  }
+  return make_json_response({{"pairs", pairs}});
+}
+
+Result<ApiResponse> add_pair(Manager& manager, const ApiRequest& request) {
+  const std::string& name = request.parameters.at("name");
+  const auto pools = find_pair_pools(manager.cluster_file.load_config(), name);
+  if (!pools) return forward_error(pools);
+  // An indexing pair that is offline would block the creation of volumes.
+  for (const auto& contents : manager.pools.query_pools(*pools, {}, request.timeout)) {
+    if (!contents) return forward_error(contents);
+  }
+  Status status = manager.catalog.update_membership([&name](Membership& membership) {
+    PairState& state = membership.states[name];
+    if (state == PairState::kUnused) state = PairState::kIndexing;
+    if (state == PairState::kDraining) state = PairState::kActive;
+    return Status();
+  });
+  // A volume that moves here keeps only the mappings of hosts that the pool knows. The error can be
+  // of any pool, and the reconciler retries it.
+  std::ignore = manager.hosts.synchronize_pools(request.timeout);
+  manager.placer.refresh_samples();
+  if (status) status = manager.catalog.index_pairs(request.timeout);
+  // Reports the pair's volumes whose names are in use elsewhere.
+  if (status) status = manager.catalog.synchronize_pools(*pools, request.timeout);
+  return make_status_response(status);
+}
+
+// Requires that the pair is draining, so that no change that starts after the fence adds a volume.
+Status check_pair_is_empty(Manager& manager, const std::vector<PoolLocator>& pools,
+                           Duration timeout) {
+  for (const PoolLocator& pool : pools) {
+    if (Status fenced = manager.catalog.fence_pool(pool, timeout); !fenced) return fenced;
+    const auto contents = manager.pools.query_pool(pool, {}, timeout);
+    if (!contents) return forward_error(contents);
+    if (!contents->moving_names().empty()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "'{}' is moving from or to pool {}; see `pairstore move list`",
+                        contents->moving_names(0), pool.get_pool().name);
+    }
+    if (contents->volumes().empty()) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "pool {} still holds '{}'; run `pairstore pair drain {}`",
+                      pool.get_pool().name, contents->volumes(0).name(), pool.get_pair().name);
+  }
+  return manager.catalog.synchronize_pools(pools, timeout);
+}
+
+Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
+  const std::string& name = request.parameters.at("name");
+  const auto pools = find_pair_pools(manager.cluster_file.load_config(), name);
+  return make_status_response(
+      manager.catalog.update_membership([&](Membership& membership) -> Status {
+        const PairState state = std::exchange(membership.states[name], PairState::kUnused);
+        // The operator has given up a pair that is no longer in the cluster file.
+        if (!pools) return state == PairState::kUnused ? forward_error(pools) : Status();
+        if (state == PairState::kUnused) return {};
+        if (state == PairState::kDraining) {
+          return check_pair_is_empty(manager, *pools, request.timeout);
+        }
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "{0} is {1}; run `pairstore pair drain {0}` first", name,
+                          format_pair_state(state));
+      }));
+}
+
+Result<ApiResponse> rebuild_catalog(Manager& manager, const ApiRequest& request) {
+  const Status indexed = manager.catalog.index_pairs(request.timeout);
+  const auto membership = indexed ? manager.catalog.read_membership() : forward_error(indexed);
+  if (!membership) return forward_error(membership);
+  const Status synchronized =
+      manager.catalog.synchronize_pools(membership->list_member_pools(), request.timeout);
+  if (!synchronized) return forward_error(synchronized);
+  manager.placer.refresh_samples();
+  return list_pairs(manager, request);
+}
+
+}  // namespace
+
+std::vector<Route> list_pair_routes() {
+  return {{"GET", "/v1/pairs", Role::kReadOnly, list_pairs},
+          {"PUT", "/v1/pairs/{name}", Role::kAdministrator, add_pair},
+          {"DELETE", "/v1/pairs/{name}", Role::kAdministrator, remove_pair},
+          {"POST", "/v1/catalog/rebuild", Role::kAdministrator, rebuild_catalog}};
+}
+
+}  // namespace pairstore

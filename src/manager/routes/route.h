@@ -1,0 +1,34 @@
+// The route table of the REST API. docs/openapi.yaml describes every route under /v1.
+#pragma once
+
+#include "manager/manager.h"
+#include "manager/tokens.h"
+#include "protocol/api/messages.h"
+
+namespace pairstore {
+
+struct Route {
+  std::string_view method;
+  std::string_view path;  // A segment such as {name} becomes one of ApiRequest::parameters.
+  Role required_role;
+  // Runs on one of many threads, and may block.
+  Result<ApiResponse> (*handle)(Manager& manager, const ApiRequest& request);
+};
+
+std::vector<Route> list_volume_routes();
+std::vector<Route> list_host_routes();
+std::vector<Route> list_mapping_routes();
+std::vector<Route> list_snapshot_routes();
+std::vector<Route> list_pair_routes();
+std::vector<Route> list_move_routes();
+std::vector<Route> list_token_routes();
+std::vector<Route> list_monitoring_routes();
+std::vector<Route> list_console_routes();
+
+// Returns the route for request, and adds the variables of its path to request.parameters.
+Result<Route> match_route(ApiRequest& request);
+
+// Returns an empty object, or the error.
+Result<ApiResponse> make_status_response(const Status& status);
+
+}  // namespace pairstore

@@ -1,0 +1,81 @@
+#include <absl/strings/str_split.h>
+
+#include "manager/routes/route.h"
+
+namespace pairstore {
+namespace {
+
+const std::vector<Route>& get_routes();
+
+Result<ApiResponse> report_health(Manager&, const ApiRequest&) { return make_json_response(); }
+
+Result<ApiResponse> describe_routes(Manager&, const ApiRequest&) {
+  Json routes;
+  for (const Route& route : get_routes()) {
+    routes.push_back({{"method", route.method},
+                      {"path", route.path},
+                      {"role", format_role(route.required_role)}});
+  }
+  return make_json_response({{"routes", routes}});
+}
+
+std::vector<Route> list_service_routes() {
+  return {{"GET", "/v1/health", Role::kAnonymous, report_health},
+          {"GET", "/v1/routes", Role::kReadOnly, describe_routes}};
+}
+
+const std::vector<Route>& get_routes() {
+  static const std::vector<Route> routes = [] {
+    std::vector<Route> all_routes;
+    for (const auto list_routes : {
+             list_service_routes,
+             list_volume_routes,
+             list_host_routes,
+             list_mapping_routes,
+             list_snapshot_routes,
+             list_pair_routes,
+             list_move_routes,
+             list_token_routes,
+             list_monitoring_routes,
+             list_console_routes,
+         }) {
+      std::ranges::copy(list_routes(), std::back_inserter(all_routes));
+    }
+    return all_routes;
+  }();
+  return routes;
+}
+
+bool match_path(const std::string& pattern, ApiRequest& request) {
+  const std::vector<std::string> expected = absl::StrSplit(pattern, '/');
+  const std::vector<std::string> actual = absl::StrSplit(request.path, '/');
+  const auto matches = [](const std::string& expected_segment, const std::string& segment) {
+    return expected_segment == segment || expected_segment.starts_with('{');
+  };
+  if (!std::ranges::equal(expected, actual, matches)) return false;
+  for (size_t index = 0; index < expected.size(); ++index) {
+    if (const std::string& variable = expected[index]; variable.starts_with('{')) {
+      request.parameters[variable.substr(1, variable.size() - 2)] =
+          decode_url_component(actual[index]);
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+Result<Route> match_route(ApiRequest& request) {
+  for (const Route& route : get_routes()) {
+    if (route.method == request.method && match_path(std::string(route.path), request))
+      return route;
+  }
+  return make_error(ErrorCode::kNotFound, "there is no route {} {}; GET /v1/routes lists them",
+                    request.method, request.path);
+}
+
+Result<ApiResponse> make_status_response(const Status& status) {
+  if (!status) return forward_error(status);
+  return make_json_response();
+}
+
+}  // namespace pairstore

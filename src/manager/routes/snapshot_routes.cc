@@ -1,0 +1,106 @@
+#include <absl/time/time.h>
+
+#include <ctime>
+#include <set>
+
+#include "manager/routes/volume_queries.h"
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+namespace {
+
+using SnapshotSet = proto::Command::SnapshotSet;
+
+Json describe_snapshot(const LocatedVolume& snapshot) {
+  const auto [volume_name, name] = split_snapshot_name(snapshot.info.name());
+  const absl::Time creation_time = absl::FromUnixSeconds(snapshot.info.snapshot_unix_time());
+  return {{"volume", volume_name},
+          {"name", name},
+          {"created", absl::FormatTime("%FT%TZ", creation_time, absl::UTCTimeZone())},
+          {"size_bytes", snapshot.info.size_bytes()},
+          {"pool", snapshot.pool.get_pool().name}};
+}
+
+Result<SnapshotSet> parse_snapshot_set(ObjectReader body) {
+  SnapshotSet snapshots;
+  snapshots.set_name(body.read_string("name"));
+  const std::vector<std::string> volume_names = body.read_strings("volumes");
+  Status status = body.check_keys({"name", "volumes"});
+  if (status && volume_names.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no volume is given for snapshot '{}'; add --volume", snapshots.name());
+  }
+  if (status) status = validate_volume_name(snapshots.name(), "snapshot");
+  for (const std::string& name : std::set(volume_names.begin(), volume_names.end())) {
+    if (status) status = validate_volume_name(name);
+    snapshots.add_volume_names(name);
+  }
+  if (!status) return forward_error(status);
+  return snapshots;
+}
+
+// The pool applies command atomically and it changes no catalog entry, so one intent suffices.
+Result<ApiResponse> change_snapshot_set(Manager& manager, const ApiRequest& request,
+                                        const SnapshotSet& snapshots, Change change) {
+  change.name = make_snapshot_name(snapshots.volume_names(0), snapshots.name());
+  const auto& names = snapshots.volume_names();
+  const auto pool = locate_common_pool(manager, {names.begin(), names.end()}, request.timeout);
+  if (!pool) return forward_error(pool);
+  return make_status_response(manager.changes.execute_change(change, request.id, request.timeout));
+}
+
+Result<ApiResponse> create_snapshots(Manager& manager, const ApiRequest& request) {
+  Result<SnapshotSet> snapshots = parse_snapshot_set(ObjectReader(request.body));
+  if (!snapshots) return forward_error(snapshots);
+  snapshots->set_unix_time(std::time(nullptr));
+  Change change{.kind = Change::Kind::kCreation};
+  *change.command.mutable_create_snapshot() = *snapshots;
+  return change_snapshot_set(manager, request, *snapshots, change);
+}
+
+Result<ApiResponse> restore_snapshots(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  Change change;
+  change.command.set_is_forced(body.read_boolean("force").value_or(false));
+  const Result<SnapshotSet> snapshots = parse_snapshot_set(body);
+  if (!snapshots) return forward_error(snapshots);
+  *change.command.mutable_restore_snapshot() = *snapshots;
+  return change_snapshot_set(manager, request, *snapshots, change);
+}
+
+// Deletes nothing unless each snapshot exists or was deleted by an earlier attempt of the request.
+Result<ApiResponse> delete_snapshots(Manager& manager, const ApiRequest& request) {
+  const Result<SnapshotSet> snapshots = parse_snapshot_set(ObjectReader(request.body));
+  if (!snapshots) return forward_error(snapshots);
+  std::vector<Change> changes;
+  for (const std::string& volume_name : snapshots->volume_names()) {
+    const std::string name = make_snapshot_name(volume_name, snapshots->name());
+    const auto is_applied = manager.changes.is_change_applied(name, request.id, request.timeout);
+    if (!is_applied) return forward_error(is_applied);
+    if (*is_applied) continue;
+    const Result<LocatedVolume> snapshot = fetch_volume(manager, name, request.timeout);
+    if (!snapshot) return forward_error(snapshot);
+    changes.push_back({.kind = Change::Kind::kDeletion, .name = name});
+    changes.back().command.mutable_delete_volume()->set_name(name);
+  }
+  Status status;
+  for (const Change& change : changes) {
+    if (status) status = manager.changes.execute_change(change, request.id, request.timeout);
+  }
+  return make_status_response(status);
+}
+
+Result<ApiResponse> list_snapshots(Manager& manager, const ApiRequest& request) {
+  return list_pool_contents(manager, request.timeout, /*lists_snapshots=*/true, describe_snapshot);
+}
+
+}  // namespace
+
+std::vector<Route> list_snapshot_routes() {
+  return {{"GET", "/v1/snapshots", Role::kReadOnly, list_snapshots},
+          {"POST", "/v1/snapshots", Role::kAdministrator, create_snapshots},
+          {"POST", "/v1/snapshots/restore", Role::kAdministrator, restore_snapshots},
+          {"POST", "/v1/snapshots/delete", Role::kAdministrator, delete_snapshots}};
+}
+
+}  // namespace pairstore

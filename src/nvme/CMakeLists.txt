@@ -1,1 +1,0 @@
-pairstore_add_library(nvme pairstore_ha)

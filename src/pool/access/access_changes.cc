@@ -1,0 +1,80 @@
+#include "pool/access/access_changes.h"
+
+#include "protocol/host_rules.h"
+
+namespace pairstore {
+namespace {
+
+std::string describe_detach(const PoolState& state, ClientId client_id) {
+  std::string volume_names;
+  for (const VolumeId id : state.get_access().get_claims().list_session_volumes(client_id)) {
+    volume_names += " " + state.get_catalog().find_by_id(id)->name();
+  }
+  return volume_names.empty() ? "" : "detach" + volume_names;
+}
+
+std::string describe_fencing(const PoolState& state, const Volume* volume) {
+  if (volume == nullptr) return "";
+  const std::string_view holder = state.get_access().get_claims().get_holder(volume->id());
+  return holder.empty() ? "" : fmt::format(", taking {} from {}", volume->name(), holder);
+}
+
+std::string describe_host(const proto::HostRecord& host) {
+  if (is_host_deleted(host)) return fmt::format("delete host {}", host.name());
+  return fmt::format("register host {} with credential ID {:016x} and NQN '{}'{}", host.name(),
+                     host.credential_id(), host.nqn(),
+                     host.allows_nqn_alone() ? ", which is accepted alone" : "");
+}
+
+std::string describe_access_command(const PoolState& state, const proto::AccessCommand& command) {
+  const std::string& name = command.volume_name();
+  switch (command.operation_case()) {
+    case proto::AccessCommand::kAttachVolume: {
+      const Volume* volume = state.get_catalog().find_by_id(command.attach_volume().volume_id());
+      if (volume == nullptr) return "";
+      return "attach " + volume->name() +
+             (command.attach_volume().is_forced() ? describe_fencing(state, volume) : "");
+    }
+    case proto::AccessCommand::kPutHost:
+      return describe_host(command.put_host());
+    case proto::AccessCommand::kMapVolume:
+      return fmt::format("map {} to {} {}", name, command.map_volume().host().name(),
+                         command.map_volume().is_read_only() ? "read-only" : "read-write");
+    case proto::AccessCommand::kUnmapHostName:
+      return fmt::format("unmap {} from {}", name, command.unmap_host_name());
+    case proto::AccessCommand::kIsShared:
+      return fmt::format("{} {}", command.is_shared() ? "share" : "unshare", name);
+    case proto::AccessCommand::kWriterHostName:
+      return fmt::format("set the writer of {} to '{}'{}", name, command.writer_host_name(),
+                         describe_fencing(state, state.get_catalog().find_by_name(name)));
+    default:
+      return "";
+  }
+}
+
+}  // namespace
+
+std::string describe_access_change(const PoolState& state, const proto::Command& command,
+                                   ClientId client_id) {
+  if (command.access().has_release_claims() ||
+      (command.has_close_session() && !command.close_session().keeps_claims())) {
+    return describe_detach(state, client_id);
+  }
+  if (command.create_volume().is_shared()) return "share " + command.create_volume().name();
+  const VolumeCatalog& catalog = state.get_catalog();
+  if (command.has_delete_volume()) {
+    const std::string& name = command.delete_volume().name();
+    return "delete " + name + describe_fencing(state, catalog.find_by_name(name));
+  }
+  if (command.has_restore_snapshot() && command.is_forced()) {
+    std::string action = "restore snapshot " + command.restore_snapshot().name();
+    for (const std::string& name : command.restore_snapshot().volume_names()) {
+      if (state.get_access().check_unclaimed(name)) continue;
+      action += describe_fencing(state, catalog.find_by_name(name));
+    }
+    return action;
+  }
+  return describe_access_command(state, command.access());
+}
+
+}  // namespace pairstore

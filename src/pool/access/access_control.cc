@@ -1,0 +1,325 @@
+#include "pool/access/access_control.h"
+
+#include <absl/algorithm/container.h>
+
+#include "base/test_hooks.h"
+#include "protocol/host_rules.h"
+
+namespace pairstore {
+
+Status AccessControl::load(const proto::AccessState& state) {
+  hosts_ = {};
+  claims_ = {};
+  mappings_by_credential_.clear();
+  mappings_by_volume_.clear();
+  for (const proto::HostRecord& host : state.hosts()) {
+    if (Status status = hosts_.put_host(host); !status) return status;
+  }
+  for (const auto& volume : state.volumes()) load_volume(volume.id(), volume.access());
+  return {};
+}
+
+void AccessControl::save(proto::AccessState& state) const {
+  for (const auto& [name, host] : hosts_.get_records()) *state.add_hosts() = host;
+  for (const auto& [name, volume] : catalog_.get_volumes()) {
+    proto::VolumeAccess access = describe_volume(volume.id());
+    if (access.ByteSizeLong() == 0) continue;
+    proto::AccessState::Volume& entry = *state.add_volumes();
+    entry.set_id(volume.id());
+    *entry.mutable_access() = std::move(access);
+  }
+}
+
+std::string_view AccessControl::get_host_name(CredentialId credential_id) const {
+  if (credential_id == kAdministratorCredentialId) return kAdministratorHostName;
+  const proto::HostRecord* host = hosts_.find_by_credential(credential_id);
+  return host == nullptr ? std::string_view() : host->name();
+}
+
+proto::VolumeAccess AccessControl::describe_volume(VolumeId volume_id) const {
+  proto::VolumeAccess access;
+  claims_.save_volume(volume_id, access);
+  const auto mappings = mappings_by_volume_.find(volume_id);
+  if (mappings == mappings_by_volume_.end()) return access;
+  for (const auto& [host_name, is_read_only] : mappings->second) {
+    proto::VolumeAccess::Mapping& mapping = *access.add_mappings();
+    mapping.set_host_name(host_name);
+    mapping.set_is_read_only(is_read_only);
+  }
+  return access;
+}
+
+std::vector<std::reference_wrapper<const Volume>> AccessControl::select_mapped_volumes(
+    CredentialId credential_id, const std::string& selector) const {
+  std::vector<std::reference_wrapper<const Volume>> selection;
+  const auto mappings = mappings_by_credential_.find(credential_id);
+  if (mappings == mappings_by_credential_.end()) return selection;
+  for (const auto& [volume_id, is_read_only] : mappings->second) {
+    const Volume& volume = *catalog_.find_by_id(volume_id);
+    if (selector.empty() || volume.name() == selector ||
+        (selector.ends_with(kSnapshotSeparator) &&
+         (volume.name() + kSnapshotSeparator).starts_with(selector))) {
+      selection.emplace_back(volume);
+    }
+  }
+  return selection;
+}
+
+Status AccessControl::check_credential(CredentialId credential_id) const {
+  if (!get_host_name(credential_id).empty()) return {};
+  record_probe("access.revoked_credential");
+  return make_error(ErrorCode::kPermissionDenied,
+                    "credential {:016x} is not registered, because its host was deleted or has a "
+                    "newer one; get a host file from 'pairstore host create' or 'host rotate'",
+                    credential_id);
+}
+
+Status AccessControl::check_mapping(CredentialId credential_id, VolumeId volume_id,
+                                    bool is_write) const {
+  if (credential_id == kAdministratorCredentialId) return {};
+  if (const auto mappings = mappings_by_credential_.find(credential_id);
+      mappings != mappings_by_credential_.end()) {
+    if (const auto mapping = mappings->second.find(volume_id); mapping != mappings->second.end()) {
+      if (!is_write || !mapping->second) return {};
+      return make_error(ErrorCode::kReadOnly, "volume '{}' is mapped read-only to host '{}'",
+                        catalog_.find_by_id(volume_id)->name(), get_host_name(credential_id));
+    }
+  }
+  if (catalog_.find_by_id(volume_id) == nullptr) return {};
+  record_probe("access.unmapped_request");
+  return make_error(ErrorCode::kPermissionDenied,
+                    "volume ID {} is not mapped to host '{}'; see 'pairstore volume map'",
+                    volume_id, get_host_name(credential_id));
+}
+
+Status AccessControl::check_write(ClientId client_id, VolumeId volume_id) const {
+  const SessionOwner owner = sessions_.get_owner(client_id);
+  Status status = check_mapping(owner.credential_id, volume_id, /*is_write=*/true);
+  const Volume* volume = catalog_.find_by_id(volume_id);
+  if (!status || volume == nullptr) return status;
+  return claims_.check_write(*volume, get_writer(client_id, owner));
+}
+
+Status AccessControl::check_movable(const Volume& volume) const {
+  const proto::VolumeAccess access = describe_volume(volume.id());
+  for (const auto& mapping : access.mappings()) {
+    if (!sessions_.has_nvme_session(hosts_.find_by_name(mapping.host_name())->credential_id()))
+      continue;
+    return make_error(ErrorCode::kReservationConflict,
+                      "host '{}' has '{}' attached over NVMe, which cannot follow a move; "
+                      "disconnect it, or use 'pairstore volume unmap'",
+                      mapping.host_name(), volume.name());
+  }
+  return {};
+}
+
+Status AccessControl::check_follower(ClientId client_id, const proto::VolumeAccess& access) const {
+  const WriterSession client = get_writer(client_id, sessions_.get_owner(client_id));
+  const auto is_of_host = [&client](const auto& entry) {
+    return entry.host_name() == client.host_name;
+  };
+  if (client.host_name != kAdministratorHostName &&
+      absl::c_none_of(access.mappings(), is_of_host)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the volume was not mapped to host '{}' when it moved", client.host_name);
+  }
+  const auto fence = absl::c_find_if(access.fences(), is_of_host);
+  if (fence == access.fences().end() || !is_fenced_client(*fence, client)) return {};
+  return make_error(
+      ErrorCode::kReservationConflict,
+      "host '{}' was fenced from the volume before it moved; attach again from a new process",
+      client.host_name);
+}
+
+Status AccessControl::check_incoming_follower(ClientId client_id,
+                                              const proto::VolumeAccess& access) const {
+  const WriterSession client = get_writer(client_id, sessions_.get_owner(client_id));
+  const auto excludes_client = [&client](const proto::VolumeAccess::Fence& fence) {
+    // An imported fence has no last_client_id. The pool that set it has checked the client.
+    return fence.host_name() == client.host_name && fence.last_client_id() != 0 &&
+           fence.exempt_client_id() != client.first_client_id;
+  };
+  if (absl::c_none_of(access.fences(), excludes_client)) return {};
+  return make_error(
+      ErrorCode::kReservationConflict,
+      "host '{}' was fenced from the volume after it moved; attach again from a new process",
+      client.host_name);
+}
+
+Status AccessControl::check_command(CredentialId credential_id, const proto::Command& command) {
+  if (credential_id == kAdministratorCredentialId || command.has_fence_earlier_sessions() ||
+      command.has_close_session() || command.access().has_attach_volume() ||
+      command.access().has_release_claims() || command.move().has_activate_import()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "command {} changes volumes or hosts, which needs the cluster file and not a host file",
+      static_cast<int>(command.operation_case()));
+}
+
+Status AccessControl::check_unclaimed(const std::string& volume_name) const {
+  const Volume* volume = catalog_.find_by_name(volume_name);
+  if (volume == nullptr) return {};
+  const std::string_view holder = claims_.get_holder(volume->id());
+  if (holder.empty() || holder == kAdministratorHostName) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "volume '{}' is attached for writing by host '{}'; detach it there, or fence "
+                    "that host with --force",
+                    volume_name, holder);
+}
+
+Status AccessControl::apply_command(const proto::AccessCommand& command, ClientId client_id) {
+  if (command.has_attach_volume()) return attach_volume(command.attach_volume(), client_id);
+  if (command.has_put_host()) return put_host(command.put_host());
+  if (command.has_release_claims()) {
+    claims_.remove_session(client_id, /*keeps_claims=*/false);
+    return {};
+  }
+  const Volume* volume = catalog_.find_by_name(command.volume_name());
+  if (volume == nullptr) return make_missing_volume_error(command.volume_name());
+  switch (command.operation_case()) {
+    case proto::AccessCommand::kMapVolume:
+      return map_volume(*volume, command.map_volume());
+    case proto::AccessCommand::kUnmapHostName:
+      unmap_volume(volume->id(), command.unmap_host_name());
+      return {};
+    case proto::AccessCommand::kIsShared:
+      set_shared(volume->id(), command.is_shared());
+      return {};
+    case proto::AccessCommand::kWriterHostName:
+      return assign_writer(*volume, command.writer_host_name());
+    default:
+      return make_error(ErrorCode::kInvalidArgument, "this release does not know the command");
+  }
+}
+
+void AccessControl::record_write(ClientId client_id, VolumeId volume_id) {
+  if (!claims_.is_new_writer(volume_id, client_id) || !sessions_.check_session(client_id)) return;
+  claims_.add_writer(volume_id, get_writer(client_id, sessions_.get_owner(client_id)));
+}
+
+void AccessControl::fence_registered_writer(const std::string& volume_name) {
+  if (check_unclaimed(volume_name)) return;
+  claims_.assign_claim(catalog_.find_by_name(volume_name)->id(), "",
+                       sessions_.get_last_client_id());
+}
+
+void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access) {
+  // Client IDs have no meaning outside their pool.
+  access.clear_writer_client_ids();
+  for (proto::VolumeAccess::Fence& fence : *access.mutable_fences()) fence.clear_last_client_id();
+  remove_volume(volume_id);
+  load_volume(volume_id, access);
+}
+
+void AccessControl::remove_volume(VolumeId volume_id) {
+  const proto::VolumeAccess access = describe_volume(volume_id);
+  for (const auto& mapping : access.mappings()) remove_mapping(volume_id, mapping.host_name());
+  mappings_by_volume_.erase(volume_id);
+  claims_.remove_volume(volume_id);
+}
+
+WriterSession AccessControl::get_writer(ClientId client_id, const SessionOwner& owner) const {
+  return {.host_name = get_host_name(owner.credential_id),
+          .client_id = client_id,
+          .first_client_id = owner.first_client_id};
+}
+
+void AccessControl::load_volume(VolumeId volume_id, const proto::VolumeAccess& access) {
+  claims_.load_volume(volume_id, access);
+  for (const auto& mapping : access.mappings()) {
+    add_mapping(volume_id, mapping.host_name(), mapping.is_read_only());
+  }
+}
+
+Status AccessControl::attach_volume(const proto::AccessCommand::AttachVolume& command,
+                                    ClientId client_id) {
+  if (Status status = sessions_.check_session(client_id); !status) return status;
+  const SessionOwner owner = sessions_.get_owner(client_id);
+  const Status status = check_mapping(owner.credential_id, command.volume_id(), /*is_write=*/true);
+  const auto volume = status ? catalog_.check_write_range(command.volume_id(), 0, kSectorSize)
+                             : forward_error(status);
+  if (!volume) return forward_error(volume);
+  return claims_.attach_writer(**volume, get_writer(client_id, owner), command.is_forced(),
+                               sessions_.get_last_client_id());
+}
+
+Status AccessControl::put_host(const proto::HostRecord& host) {
+  const proto::HostRecord* stored = hosts_.find_by_name(host.name());
+  const proto::HostRecord previous = stored == nullptr ? proto::HostRecord() : *stored;
+  if (Status status = hosts_.put_host(host); !status) return status;
+  if (stored == nullptr || stored->credential_id() == previous.credential_id()) return {};
+
+  for (const ClientId client_id : sessions_.list_sessions(previous.credential_id())) {
+    sessions_.close_session(client_id);
+    end_session(client_id, /*keeps_claims=*/true);
+  }
+  const bool is_rotation =
+      !is_host_deleted(host) && host.registration_id() == previous.registration_id();
+  if (!is_rotation) claims_.remove_host(host.name());
+  const auto mappings = mappings_by_credential_.extract(previous.credential_id());
+  if (mappings.empty()) return {};
+  for (const auto& [volume_id, is_read_only] : mappings.mapped()) {
+    if (is_rotation) {
+      add_mapping(volume_id, host.name(), is_read_only);
+    } else {
+      remove_mapping(volume_id, host.name());
+    }
+  }
+  return {};
+}
+
+Status AccessControl::map_volume(const Volume& volume,
+                                 const proto::AccessCommand::MapVolume& command) {
+  if (Status status = put_host(command.host()); !status) return status;
+  const std::string& host_name = command.host().name();
+  const proto::HostRecord* host = hosts_.find_by_name(host_name);
+  if (host == nullptr || host->registration_id() != command.host().registration_id()) {
+    return make_missing_host_error(host_name);
+  }
+  if (command.is_read_only()) unmap_volume(volume.id(), host_name);
+  add_mapping(volume.id(), host_name, command.is_read_only() || is_snapshot_name(volume.name()));
+  return {};
+}
+
+void AccessControl::unmap_volume(VolumeId volume_id, const std::string& host_name) {
+  // Without a fence, the next mapping would admit the writes that the host has abandoned.
+  const proto::HostRecord* host = hosts_.find_by_name(host_name);
+  if (host != nullptr && check_mapping(host->credential_id(), volume_id, /*is_write=*/true)) {
+    claims_.fence_clients(volume_id, host_name, sessions_.get_last_client_id());
+  }
+  remove_mapping(volume_id, host_name);
+}
+
+Status AccessControl::assign_writer(const Volume& volume, const std::string& host_name) {
+  if (Status status = claims_.check_exclusive(volume); !status) return status;
+  if (!host_name.empty()) {
+    const proto::HostRecord* host = hosts_.find_by_name(host_name);
+    if (host == nullptr) return make_missing_host_error(host_name);
+    if (!check_mapping(host->credential_id(), volume.id(), /*is_write=*/true)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "host '{1}' may not write volume '{0}'; run 'pairstore volume map {0} {1}'",
+                        volume.name(), host_name);
+    }
+  }
+  claims_.assign_claim(volume.id(), host_name, sessions_.get_last_client_id());
+  return {};
+}
+
+void AccessControl::add_mapping(VolumeId volume_id, const std::string& host_name,
+                                bool is_read_only) {
+  const proto::HostRecord* host = hosts_.find_by_name(host_name);
+  if (host == nullptr) return;
+  mappings_by_credential_[host->credential_id()][volume_id] = is_read_only;
+  mappings_by_volume_[volume_id][host_name] = is_read_only;
+}
+
+void AccessControl::remove_mapping(VolumeId volume_id, const std::string& host_name) {
+  if (mappings_by_volume_[volume_id].erase(host_name) == 0) return;
+  if (const proto::HostRecord* host = hosts_.find_by_name(host_name)) {
+    mappings_by_credential_[host->credential_id()].erase(volume_id);
+  }
+}
+
+}  // namespace pairstore

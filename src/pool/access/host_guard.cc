@@ -1,0 +1,26 @@
+#include "pool/access/host_guard.h"
+
+namespace pairstore {
+
+Status check_sender(const PoolState& state, const RequestContext& context) {
+  const HostRequest& request = context.request;
+  switch (request.opcode) {
+    case HostOpcode::kOpenSession:
+    case HostOpcode::kQuery:
+      return state.get_access().check_credential(context.credential_id);
+    case HostOpcode::kRead:
+    case HostOpcode::kWrite:
+    case HostOpcode::kZero:
+    case HostOpcode::kMapAllocation:
+    case HostOpcode::kMoveQuery:
+    case HostOpcode::kCommand:
+    case HostOpcode::kKeepalive:
+      // Revoking a credential closes its sessions.
+      return state.get_sessions().check_owner(request.client_id, context.credential_id);
+    default:
+      return make_error(ErrorCode::kPermissionDenied, "opcode {} needs the cluster secret",
+                        std::to_underlying(request.opcode));
+  }
+}
+
+}  // namespace pairstore

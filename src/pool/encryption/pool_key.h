@@ -1,0 +1,19 @@
+#pragma once
+
+#include <array>
+
+#include "runtime/runtime.h"
+
+namespace pairstore {
+
+// The two AES-256 keys of XTS.
+using PoolKey = std::array<uint64_t, 8>;
+
+// Returns a new random PoolKey, wrapped (RFC 3394) with a key derived from master_key, which is
+// the contents of the key file.
+std::string generate_wrapped_pool_key(Runtime& runtime, std::string_view master_key);
+
+// Fails with kPermissionDenied if wrapped_key was not made with master_key.
+Result<PoolKey> unwrap_pool_key(std::string_view wrapped_key, std::string_view master_key);
+
+}  // namespace pairstore

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "pool/moves/export_table.h"
+#include "pool/requests/write_gate.h"
+
+namespace pairstore {
+
+// The part of each export that exists only in the owner's memory: the log of the writes since the
+// round started, and the gate. It admits a commit only if the mover has read the whole log, so a
+// takeover, which loses the log, costs one more round.
+class ExportTracker {
+ public:
+  ExportTracker(Clock& clock, const ExportTable& exports, WriteGate::Dispatcher dispatch)
+      : clock_(clock), exports_(exports), dispatch_(std::move(dispatch)) {}
+
+  // For kWrite and kZero, before and after the request is journaled.
+  void submit_write(const RequestContext& context, ByteSpan payload);
+  void record_write(const HostRequest& request);
+  // For commands, before they are journaled and after they have succeeded.
+  [[nodiscard]] Status check_command(const proto::Command& command) const;
+  void record_command(const proto::Command& command, ClientId client_id);
+
+  // True if the request comes from the mover of its volume, which the volume's limits exempt.
+  [[nodiscard]] bool is_from_mover(const HostRequest& request) const;
+  // For list_items, read_write_log and report_progress. Requires the export's current round.
+  Result<proto::MoveQueryResult> answer_query(const proto::MoveQuery& query);
+  // Sets the members of move that are not stored.
+  void add_progress(proto::Export& move) const;
+
+ private:
+  struct LoggedWrite {
+    uint64_t offset;
+    uint32_t length;
+    VolumeId volume_id;
+    bool is_zero;
+  };
+
+  struct Round {
+    ClientId mover_client_id = 0;
+    std::vector<proto::MoveItem> items;
+    proto::MoveQueryResult::LogState log_state = proto::MoveQueryResult::INVALIDATED;
+    uint64_t log_position = 0;  // Of the first element of log.
+    std::deque<LoggedWrite> log;
+  };
+
+  struct TrackedExport {
+    TrackedExport(Clock& clock, const WriteGate::Dispatcher& dispatch) : gate(clock, dispatch) {}
+
+    WriteGate gate;
+    Round round;
+    proto::MoveProgress progress;
+    TimePoint report_time;
+  };
+
+  // Also records the mover's activity.
+  TrackedExport& get_tracked_export(uint64_t move_id);
+  [[nodiscard]] TrackedExport* find_by_volume(VolumeId volume_id) const;
+  void start_round(uint64_t move_id, ClientId mover_client_id);
+  void end_round(TrackedExport& tracked);
+  [[nodiscard]] bool has_unchanged_items(uint64_t move_id, const Round& round) const;
+  static Result<proto::MoveQueryResult> read_write_log(Round& round, uint64_t position);
+
+  Clock& clock_;
+  const ExportTable& exports_;
+  WriteGate::Dispatcher dispatch_;
+  std::map<uint64_t, TrackedExport> tracked_exports_;  // By move ID.
+  absl::flat_hash_map<VolumeId, TrackedExport*> exports_by_volume_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,151 @@
+#include "pool/moves/import_table.h"
+
+#include <absl/algorithm/container.h>
+
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+namespace {
+
+using proto::Import;
+using proto::MoveImage;
+using proto::MoveItem;
+
+auto find_image(const Import& move, VolumeId item_id) {
+  return absl::c_find_if(
+      move.images(), [item_id](const MoveImage& image) { return image.item().id() == item_id; });
+}
+
+bool is_temporary(const MoveItem& item) { return item.kind() == MoveItem::TEMPORARY_SNAPSHOT; }
+
+// Checks everything that the activation relies on.
+Status validate_item(const Import& move, const MoveItem& item) {
+  if (Status status = validate_volume_size(item.size_bytes()); !status) return status;
+  if (Status status = validate_volume_or_snapshot_name(item.name()); !status) return status;
+  const auto has_same_name = [&item](const MoveImage& other) {
+    return other.item().name() == item.name() && other.item().id() != item.id() &&
+           !is_temporary(other.item()) && !is_temporary(item);
+  };
+  if (!absl::c_linear_search(move.volume_names(), split_snapshot_name(item.name()).first) ||
+      absl::c_any_of(move.images(), has_same_name) ||
+      !Volume().ParseFromString(item.catalog_entry())) {
+    return make_error(ErrorCode::kInvalidArgument, "item {} ({}) is invalid for move {:016x}",
+                      item.id(), item.name(), move.move_id());
+  }
+  return {};
+}
+
+}  // namespace
+
+void ImportTable::load(const proto::PoolMetadata& metadata) {
+  imports_.clear();
+  for (const Import& move : metadata.imports()) {
+    imports_[move.move_id()] = move;
+    for (const std::string& name : move.volume_names()) catalog_.set_name_reserved(name, true);
+  }
+}
+
+void ImportTable::save(proto::PoolMetadata& metadata) const {
+  for (const auto& [move_id, move] : imports_) *metadata.add_imports() = move;
+}
+
+Status ImportTable::check_round(uint64_t move_id, uint64_t round) const {
+  const auto entry = imports_.find(move_id);
+  if (entry != imports_.end() && entry->second.round() == round) return {};
+  return make_error(ErrorCode::kStaleRequest, "import {:016x} is not in round {}", move_id, round);
+}
+
+ImportTable::Operations ImportTable::apply_command(const proto::MoveCommand& command) {
+  if (command.has_open_import()) return open_import(command);
+  if (command.has_activate_import() || command.has_discard_import()) {
+    return close_import(command.move_id(), command.has_activate_import());
+  }
+  if (const Status status = check_round(command.move_id(), command.round()); !status) {
+    return forward_error(status);
+  }
+  Import& move = imports_.at(command.move_id());
+  return command.has_put_image() ? put_image(move, command.put_image())
+                                 : delete_image(move, command.delete_image_of_item());
+}
+
+ImportTable::Operations ImportTable::open_import(const proto::MoveCommand& command) {
+  if (const auto entry = imports_.find(command.move_id()); entry != imports_.end()) {
+    entry->second.set_round(std::max(entry->second.round(), command.round()));
+    const Status status = check_round(command.move_id(), command.round());
+    return status ? Operations() : forward_error(status);
+  }
+  const auto& names = command.open_import().volume_names();
+  for (const std::string& name : names) {
+    if (const Status status = validate_volume_name(name); !status) return forward_error(status);
+    if (catalog_.is_name_reserved(name) ||
+        !catalog_.select_volumes(name + kSnapshotSeparator).empty()) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "the destination already has a volume or snapshot named {}", name);
+    }
+  }
+  if (const Status status = catalog_.check_hidden_volume_count(imports_.size()); !status) {
+    return forward_error(status);
+  }
+  Import& move = imports_[command.move_id()];
+  move.set_move_id(command.move_id());
+  move.set_source_pool_name(command.open_import().source_pool_name());
+  *move.mutable_volume_names() = names;
+  move.set_round(command.round());
+  for (const std::string& name : names) catalog_.set_name_reserved(name, true);
+  return {};
+}
+
+ImportTable::Operations ImportTable::put_image(Import& move, const MoveImage& image) {
+  if (const Status status = validate_item(move, image.item()); !status) {
+    return forward_error(status);
+  }
+  for (MoveImage& existing : *move.mutable_images()) {
+    if (existing.item().id() != image.item().id()) continue;
+    existing.mutable_item()->set_catalog_entry(image.item().catalog_entry());
+    *existing.mutable_item()->mutable_access() = image.item().access();
+    existing.set_copied_offset(image.copied_offset());
+    return {};
+  }
+  const auto base = find_image(move, image.base_item_id());
+  const bool has_base = base != move.images().end();
+  if (!has_base && image.base_item_id() != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "base item {} has no image",
+                      image.base_item_id());
+  }
+  if (const Status status = catalog_.check_volume_count(1); !status) return forward_error(status);
+  const VolumeOperation operation =
+      catalog_.add_hidden_volume(has_base ? base->volume_id() : 0, image.item().size_bytes());
+  (*move.add_images() = image).set_volume_id(operation.target_id);
+  return std::vector{operation};
+}
+
+ImportTable::Operations ImportTable::delete_image(Import& move, VolumeId item_id) {
+  const auto image = find_image(move, item_id);
+  if (image == move.images().end()) return {};
+  const VolumeOperation operation = catalog_.remove_volume(image->volume_id());
+  move.mutable_images()->erase(image);
+  return std::vector{operation};
+}
+
+ImportTable::Operations ImportTable::close_import(uint64_t move_id, bool is_activation) {
+  const auto entry = imports_.extract(move_id);
+  if (entry.empty()) return {};
+  std::vector<VolumeOperation> operations;
+  for (const MoveImage& image : entry.mapped().images()) {
+    if (!is_activation || is_temporary(image.item())) {
+      operations.push_back(catalog_.remove_volume(image.volume_id()));
+      continue;
+    }
+    Volume attributes;
+    attributes.ParseFromString(image.item().catalog_entry());
+    attributes.set_name(image.item().name());
+    catalog_.publish_hidden_volume(image.volume_id(), std::move(attributes));
+    access_.import_volume(image.volume_id(), image.item().access());
+  }
+  for (const std::string& name : entry.mapped().volume_names()) {
+    catalog_.set_name_reserved(name, false);
+  }
+  return operations;
+}
+
+}  // namespace pairstore

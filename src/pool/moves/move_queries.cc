@@ -1,0 +1,161 @@
+#include "pool/moves/move_queries.h"
+
+#include "protocol/frame.h"
+
+namespace pairstore {
+namespace {
+
+using proto::MoveQuery;
+using proto::MoveQueryResult;
+
+// Requires a snapshot, which no record changes after the one that creates it.
+bool is_checkpointed(const PoolState& state, VolumeId snapshot_id) {
+  return std::ranges::all_of(state.get_generations(), [snapshot_id](const Generation& generation) {
+    return generation.index.get_source_volume(snapshot_id) == snapshot_id;
+  });
+}
+
+void add_ranges(const std::vector<BlockRange>& ranges, uint64_t volume_size,
+                google::protobuf::RepeatedField<uint64_t>& output) {
+  for (const BlockRange& range : ranges) {
+    const uint64_t offset = range.first_block * kBlockSize;
+    output.Add(offset);
+    output.Add(std::min(range.block_count * kBlockSize, volume_size - offset));
+  }
+}
+
+}  // namespace
+
+void MoveQueryHandler::handle_query(const RequestContext& context, ByteSpan payload) {
+  tasks_.remove_if([](const Task<>& task) { return !task.is_running(); });
+  tasks_.push_back(send_result(context, answer_query(context, payload)));
+}
+
+Task<> MoveQueryHandler::send_result(RequestContext context, Task<QueryResult> task) {
+  const uint64_t required_offset = dependencies_.state.get_ring().get_head().offset;
+  const QueryResult result = co_await task;
+  const std::string message = result ? result->SerializeAsString() : "";
+  dependencies_.replies.send_read_reply(
+      context, result ? Result<ByteSpan>(view_as_bytes(message)) : forward_error(result),
+      required_offset);
+}
+
+Task<MoveQueryHandler::QueryResult> MoveQueryHandler::answer_query(RequestContext context,
+                                                                   ByteSpan payload) {
+  const auto query = parse_message<MoveQuery>(payload);
+  if (!query || query->operation_case() == MoveQuery::OPERATION_NOT_SET) {
+    co_return make_error(ErrorCode::kInvalidArgument, "malformed MoveQuery");
+  }
+  if (query->has_locate_volume_id()) {
+    co_return locate_volume(context.request.client_id, query->locate_volume_id(),
+                            /*is_incoming=*/query->move_id() != 0);
+  }
+  if (context.credential_id != kAdministratorCredentialId) {
+    co_return make_error(ErrorCode::kPermissionDenied, "this MoveQuery needs the cluster secret");
+  }
+  if (query->has_list_moves()) co_return list_moves(query->move_id());
+  if (query->has_list_images()) co_return list_images(*query);
+  const Status status =
+      dependencies_.state.get_exports().check_round(query->move_id(), query->round());
+  if (!status) co_return forward_error(status);
+  if (query->has_find_changes()) co_return co_await find_changes(query->find_changes());
+  co_return dependencies_.tracker.answer_query(*query);
+}
+
+MoveQueryResult MoveQueryHandler::list_moves(uint64_t move_id) const {
+  MoveQueryResult result;
+  for (const proto::Export& move : dependencies_.state.get_exports().get_exports()) {
+    if (move_id == 0 ? has_ended(move) : move.move_id() != move_id) continue;
+    dependencies_.tracker.add_progress(*result.add_exports() = move);
+  }
+  for (const auto& [import_id, move] : dependencies_.state.get_imports().get_imports()) {
+    if (move_id == 0 || move_id == import_id) (*result.add_imports() = move).clear_images();
+  }
+  const uint64_t capacity_bytes = dependencies_.pool.get_pool().capacity_bytes;
+  result.set_free_bytes(capacity_bytes -
+                        std::min(capacity_bytes, dependencies_.store.get_used_bytes()));
+  result.set_last_client_id(dependencies_.state.get_sessions().get_last_client_id());
+  return result;
+}
+
+MoveQueryHandler::QueryResult MoveQueryHandler::locate_volume(ClientId client_id,
+                                                              VolumeId volume_id,
+                                                              bool is_incoming) const {
+  const PoolState& state = dependencies_.state;
+  // A fenced client must not follow the volume to a pool where it is not fenced.
+  const Status session = state.get_sessions().check_session(client_id);
+  if (!session) return forward_error(session);
+  const auto volume = state.get_catalog().check_read_range(volume_id, 0, kSectorSize);
+  if (volume && is_incoming) {
+    const AccessControl& access = state.get_access();
+    const Status status =
+        access.check_incoming_follower(client_id, access.describe_volume(volume_id));
+    if (!status) return forward_error(status);
+  }
+  if (volume) return {};
+  if (volume.error().code != ErrorCode::kMoved) return forward_error(volume);
+  auto redirect = state.get_exports().get_redirect(volume_id, client_id, is_incoming);
+  if (!redirect) return forward_error(redirect);
+  MoveQueryResult result;
+  *result.mutable_redirect() = std::move(*redirect);
+  return result;
+}
+
+MoveQueryHandler::QueryResult MoveQueryHandler::list_images(const MoveQuery& query) const {
+  const ImportTable& imports = dependencies_.state.get_imports();
+  const Status status = imports.check_round(query.move_id(), query.round());
+  if (!status && query.round() != 0) return forward_error(status);
+  MoveQueryResult result;
+  if (!imports.get_imports().contains(query.move_id())) return result;
+  for (const proto::MoveImage& image : imports.get_imports().at(query.move_id()).images()) {
+    if (query.list_images() == 0 || query.list_images() == image.item().id()) {
+      *result.add_images() = image;
+    }
+  }
+  return result;
+}
+
+Task<MoveQueryHandler::QueryResult> MoveQueryHandler::find_changes(
+    MoveQuery::FindChanges query) const {
+  const PoolState& state = dependencies_.state;
+  const auto item =
+      state.get_catalog().check_read_range(query.item_id(), query.offset(), kSectorSize);
+  if (!item) co_return forward_error(item);
+  const auto base = state.get_catalog().check_read_range(query.base_id(), 0, kSectorSize);
+  if (!base && query.base_id() != 0) co_return forward_error(base);
+  if (!is_checkpointed(state, query.item_id()) || !is_checkpointed(state, query.base_id())) {
+    dependencies_.checkpointer.request_checkpoint();
+    co_return make_error(ErrorCode::kUnavailable, "the snapshots have not been checkpointed yet");
+  }
+
+  const uint64_t volume_size = (*item)->size_bytes();
+  const uint64_t first_block = query.offset() / kBlockSize;
+  const BlockRange range{.volume_id = query.item_id(),
+                         .first_block = first_block,
+                         .block_count = divide_rounding_up(volume_size, kBlockSize) - first_block};
+  const auto difference = co_await dependencies_.store.compare_volumes(range, query.base_id());
+  if (!difference) co_return forward_error(difference);
+  MoveQueryResult result;
+  proto::VolumeChanges& changes = *result.add_changes();
+  changes.set_volume_id(query.item_id());
+  add_ranges(difference->zeroed_ranges, volume_size, *changes.mutable_zeroed_ranges());
+  add_ranges(difference->written_ranges, volume_size, *changes.mutable_written_ranges());
+  result.set_next_position(std::min(difference->end_block * kBlockSize, volume_size));
+  co_return result;
+}
+
+void add_moving_names(const PoolState& state, const std::string& selector,
+                      proto::QueryResult& result) {
+  const std::string selected_name = split_snapshot_name(selector).first;
+  const auto add_names = [&](const auto& move) {
+    for (const std::string& name : move.volume_names()) {
+      if (selector.empty() || name == selected_name) result.add_moving_names(name);
+    }
+  };
+  for (const proto::Export& move : state.get_exports().get_exports()) {
+    if (move.state() == proto::Export::COMMITTED) add_names(move);
+  }
+  for (const auto& [move_id, move] : state.get_imports().get_imports()) add_names(move);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "pool/checkpointer.h"
+#include "pool/moves/export_tracker.h"
+
+namespace pairstore {
+
+// Answers kMoveQuery requests, for the moves out of and into a pool.
+class MoveQueryHandler {
+ public:
+  struct Dependencies {
+    PoolLocator pool;
+    PoolState& state;
+    Store& store;
+    Checkpointer& checkpointer;
+    ExportTracker& tracker;
+    ReplyQueue& replies;
+  };
+
+  explicit MoveQueryHandler(const Dependencies& dependencies) : dependencies_(dependencies) {}
+
+  void handle_query(const RequestContext& context, ByteSpan payload);
+
+ private:
+  using QueryResult = Result<proto::MoveQueryResult>;
+
+  Task<> send_result(RequestContext context, Task<QueryResult> task);
+  Task<QueryResult> answer_query(RequestContext context, ByteSpan payload);
+  [[nodiscard]] proto::MoveQueryResult list_moves(uint64_t move_id) const;
+  [[nodiscard]] QueryResult locate_volume(ClientId client_id, VolumeId volume_id,
+                                          bool is_incoming) const;
+  [[nodiscard]] QueryResult list_images(const proto::MoveQuery& query) const;
+  [[nodiscard]] Task<QueryResult> find_changes(proto::MoveQuery::FindChanges query) const;
+
+  Dependencies dependencies_;
+  std::list<Task<>> tasks_;
+};
+
+// Sets QueryResult.moving_names.
+void add_moving_names(const PoolState& state, const std::string& selector,
+                      proto::QueryResult& result);
+
+}  // namespace pairstore

@@ -1,0 +1,115 @@
+#include "pool/requests/read_path.h"
+
+#include "pool/moves/move_queries.h"
+#include "pool/requests/allocation_map.h"
+#include "pool/sector_reader.h"
+#include "protocol/frame.h"
+#include "protocol/host_rules.h"
+
+namespace pairstore {
+
+void ReadPath::handle_read(const RequestContext& context) {
+  const HostRequest& request = context.request;
+  const Volume* volume = find_readable_volume(context);
+  if (volume == nullptr) return;
+
+  const uint64_t buffer_size = get_block_range(request).block_count * kBlockSize;
+  const auto reply = std::make_shared<ReadReply>(context, buffer_size);
+  const auto on_complete = [this, reply, lineage_id = volume->lineage_id()](const Status& status) {
+    if (!status) {
+      replies_.set_read_result(*reply, forward_error(status));
+      return;
+    }
+    const HostRequest& read = reply->context.request;
+    const MutableByteSpan blocks = reply->buffer.get_bytes();
+    cipher_.decrypt_blocks(lineage_id, read.offset / kBlockSize, blocks);
+    replies_.set_read_result(*reply, blocks.subspan(read.offset % kBlockSize, read.length));
+  };
+  const SectorRead read{.volume_id = request.volume_id,
+                        .offset = request.offset,
+                        .length = request.length,
+                        .generation_count = state_.get_generations().size(),
+                        .blocks = reply->buffer.get_bytes()};
+  const uint64_t required_offset = read_sectors(state_, store_, read, on_complete);
+  replies_.hold_read_reply(reply, required_offset);
+}
+
+void ReadPath::handle_map_allocation(const RequestContext& context) {
+  if (find_readable_volume(context) == nullptr) return;
+  map_tasks_.remove_if([](const Task<>& task) { return !task.is_running(); });
+  map_tasks_.push_back(send_allocation_map(context));
+}
+
+void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
+  const auto query = parse_message<proto::Query>(payload);
+  if (!query) {
+    replies_.send_read_reply(context, make_error(ErrorCode::kInvalidArgument, "malformed Query"),
+                             0);
+    return;
+  }
+  const AccessControl& access = state_.get_access();
+  const bool is_administrator = context.credential_id == kAdministratorCredentialId;
+  proto::QueryResult result;
+  result.set_catalog_generation(state_.get_catalog().get_generation());
+  if (is_administrator && query->volume_name() == kHostRecordSelector) {
+    for (const auto& [name, host] : access.get_hosts().get_records()) *result.add_hosts() = host;
+  } else {
+    const auto volumes =
+        is_administrator
+            ? state_.get_catalog().select_volumes(query->volume_name())
+            : access.select_mapped_volumes(context.credential_id, query->volume_name());
+    for (const Volume& volume : volumes) {
+      *result.add_volumes() = describe_volume(volume, context.credential_id);
+    }
+  }
+  if (is_administrator || !query->volume_name().empty()) {
+    add_moving_names(state_, query->volume_name(), result);
+  }
+  replies_.send_read_reply(context, view_as_bytes(result.SerializeAsString()),
+                           state_.get_read_barrier_offset());
+}
+
+const Volume* ReadPath::find_readable_volume(const RequestContext& context) {
+  const HostRequest& request = context.request;
+  Status status = state_.get_sessions().check_session(request.client_id);
+  if (status) {
+    status = state_.get_access().check_mapping(context.credential_id, request.volume_id,
+                                               /*is_write=*/false);
+  }
+  const auto volume = status ? state_.get_catalog().check_read_range(request.volume_id,
+                                                                     request.offset, request.length)
+                             : forward_error(status);
+  if (volume) return *volume;
+  replies_.send_read_reply(context, forward_error(volume), state_.get_read_barrier_offset());
+  return nullptr;
+}
+
+proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,
+                                            CredentialId credential_id) const {
+  const AccessControl& access = state_.get_access();
+  proto::VolumeInfo info;
+  info.set_id(volume.id());
+  info.set_name(volume.name());
+  info.set_snapshot_unix_time(volume.snapshot_unix_time());
+  *info.mutable_limits() = volume.limits();
+  info.set_size_bytes(volume.size_bytes());
+  info.set_used_bytes(store_.get_volume_used_bytes(volume.id()));
+  info.set_is_read_only(is_snapshot_name(volume.name()) ||
+                        !access.check_mapping(credential_id, volume.id(), /*is_write=*/true));
+  if (credential_id == kAdministratorCredentialId) {
+    *info.mutable_access() = access.describe_volume(volume.id());
+  }
+  return info;
+}
+
+Task<> ReadPath::send_allocation_map(RequestContext context) {
+  const uint64_t required_offset = state_.get_ring().get_head().offset;
+  const Result<proto::AllocationMap> map =
+      co_await find_allocated_extents(state_, store_, get_block_range(context.request));
+  const std::string message = map ? map->SerializeAsString() : "";
+  replies_.send_read_reply(context,
+                           map ? Result<ByteSpan>(view_as_bytes(message)) : forward_error(map),
+                           required_offset);
+}
+
+}  // namespace pairstore

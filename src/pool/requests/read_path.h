@@ -1,0 +1,35 @@
+#pragma once
+
+#include <list>
+
+#include "pool/encryption/block_cipher.h"
+#include "pool/requests/reply_queue.h"
+#include "pool/state/pool_state.h"
+
+namespace pairstore {
+
+// Answers the requests that change nothing. Each sees the pool as it is when the request arrives.
+class ReadPath {
+ public:
+  ReadPath(PoolState& state, Store& store, BlockCipher& cipher, ReplyQueue& replies)
+      : state_(state), store_(store), cipher_(cipher), replies_(replies) {}
+
+  void handle_read(const RequestContext& context);
+  void handle_map_allocation(const RequestContext& context);
+  void handle_query(const RequestContext& context, ByteSpan payload);
+
+ private:
+  // Returns null, after answering the request, if its session, mapping or range is invalid.
+  const Volume* find_readable_volume(const RequestContext& context);
+  [[nodiscard]] proto::VolumeInfo describe_volume(const Volume& volume,
+                                                  CredentialId credential_id) const;
+  Task<> send_allocation_map(RequestContext context);
+
+  PoolState& state_;
+  Store& store_;
+  BlockCipher& cipher_;
+  ReplyQueue& replies_;
+  std::list<Task<>> map_tasks_;
+};
+
+}  // namespace pairstore

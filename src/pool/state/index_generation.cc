@@ -1,0 +1,152 @@
+#include "pool/state/index_generation.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace pairstore {
+namespace {
+
+uint64_t get_ring_offset(SectorRef ref) { return (ref - kFirstRingSector) * kRecordAlignment; }
+
+}  // namespace
+
+bool is_contiguous(const BlockRefs& refs) {
+  return refs[0] >= kFirstRingSector &&
+         std::ranges::adjacent_find(refs, [](SectorRef ref, SectorRef next_ref) {
+           return next_ref != ref + kSectorRefStride;
+         }) == refs.end();
+}
+
+SectorRef make_sector_ref(const JournalRing& ring, uint64_t journal_offset) {
+  return kFirstRingSector +
+         static_cast<SectorRef>(journal_offset % ring.get_capacity() / kRecordAlignment);
+}
+
+uint64_t get_journal_offset(const JournalRing& ring, SectorRef ref) {
+  const uint64_t tail_offset = ring.get_tail().offset;
+  const uint64_t offset = align_down(tail_offset, ring.get_capacity()) + get_ring_offset(ref);
+  return offset >= tail_offset ? offset : offset + ring.get_capacity();
+}
+
+const std::byte* get_sector_data(const JournalRing& ring, SectorRef ref) {
+  return ring.get_contiguous_bytes(0, ring.get_capacity()).data() + get_ring_offset(ref);
+}
+
+void IndexGeneration::add_sectors(VolumeId volume_id, uint64_t first_sector, uint64_t sector_count,
+                                  SectorRef first_ref) {
+  const SectorRef stride = first_ref == kZeroSector ? 0 : kSectorRefStride;
+  const uint64_t end_sector = first_sector + sector_count;
+  SectorRef ref = first_ref;
+  for (uint64_t sector = first_sector; sector < end_sector;) {
+    BlockRefs& refs = blocks_[{volume_id, sector / kSectorsPerBlock}];
+    const uint64_t block_end = std::min(end_sector, align_up(sector + 1, kSectorsPerBlock));
+    for (; sector < block_end; ++sector, ref += stride) refs[sector % kSectorsPerBlock] = ref;
+  }
+}
+
+void IndexGeneration::add_zeroes(VolumeId volume_id, uint64_t first_sector, uint64_t sector_count) {
+  const uint64_t end_sector = first_sector + sector_count;
+  const uint64_t aligned_begin = align_up(first_sector, kSectorsPerBlock);
+  const uint64_t aligned_end = align_down(end_sector, kSectorsPerBlock);
+  if (aligned_begin >= aligned_end) {
+    add_sectors(volume_id, first_sector, sector_count, kZeroSector);
+    return;
+  }
+  add_sectors(volume_id, first_sector, aligned_begin - first_sector, kZeroSector);
+  add_zeroed_blocks(volume_id, aligned_begin / kSectorsPerBlock, aligned_end / kSectorsPerBlock);
+  add_sectors(volume_id, aligned_end, end_sector - aligned_end, kZeroSector);
+}
+
+void IndexGeneration::resolve_block(VolumeId volume_id, uint64_t block_index,
+                                    BlockRefs& refs) const {
+  const BlockKey key{volume_id, block_index};
+  if (const auto entry = blocks_.find(key); entry != blocks_.end()) {
+    for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+      if (refs[index] == kAbsentSector) refs[index] = entry->second[index];
+    }
+  }
+  if (is_zeroed(key)) std::ranges::replace(refs, kAbsentSector, kZeroSector);
+}
+
+void IndexGeneration::resolve_allocation(VolumeId volume_id, uint64_t first_block,
+                                         std::span<Allocation> blocks) const {
+  const uint64_t end_block = first_block + blocks.size();
+  for (const uint64_t block : find_blocks(volume_id, first_block, end_block)) {
+    std::ranges::replace(blocks.subspan(block - first_block, 1), Allocation::kUnknown,
+                         Allocation::kData);
+  }
+  const auto ranges = std::ranges::subrange(zeroed_ranges_.lower_bound({volume_id, 0}),
+                                            zeroed_ranges_.lower_bound({volume_id, end_block}));
+  for (const auto& [key, range_end] : std::views::reverse(ranges)) {
+    if (range_end <= first_block) break;
+    const uint64_t begin = std::max(key.second, first_block);
+    std::ranges::replace(
+        blocks.subspan(begin - first_block, std::min(range_end, end_block) - begin),
+        Allocation::kUnknown, Allocation::kHole);
+  }
+}
+
+VolumeId IndexGeneration::get_source_volume(VolumeId volume_id) const {
+  for (const VolumeOperation& operation : std::views::reverse(volume_operations_)) {
+    if (operation.target_id == volume_id) volume_id = operation.source_id;
+  }
+  return volume_id;
+}
+
+CheckpointBatch IndexGeneration::make_batch(const JournalRing& ring) const {
+  CheckpointBatch batch{.volume_operations = volume_operations_};
+  for (const auto& [key, end_block] : zeroed_ranges_) {
+    batch.zeroed_ranges.push_back(
+        {.volume_id = key.first, .first_block = key.second, .block_count = end_block - key.second});
+  }
+  batch.writes.reserve(blocks_.size());
+  for (const auto& [key, refs] : blocks_) {
+    batch.writes.push_back(
+        {.volume_id = key.first,
+         .block_index = key.second,
+         .data = is_contiguous(refs) ? get_sector_data(ring, refs[0]) : nullptr});
+  }
+  return batch;
+}
+
+std::vector<uint64_t> IndexGeneration::find_blocks(VolumeId volume_id, uint64_t first_block,
+                                                   uint64_t end_block) const {
+  std::vector<uint64_t> found;
+  if (end_block - first_block < blocks_.size()) {
+    for (uint64_t block = first_block; block < end_block; ++block) {
+      if (blocks_.contains({volume_id, block})) found.push_back(block);
+    }
+    return found;
+  }
+  for (const auto& [key, refs] : blocks_) {
+    if (key.first == volume_id && key.second >= first_block && key.second < end_block)
+      found.push_back(key.second);
+  }
+  return found;
+}
+
+void IndexGeneration::add_zeroed_blocks(VolumeId volume_id, uint64_t first_block,
+                                        uint64_t end_block) {
+  for (const uint64_t block : find_blocks(volume_id, first_block, end_block))
+    blocks_.erase({volume_id, block});
+
+  // Absorb every range that overlaps or touches the new one, from the last to the first.
+  auto next = zeroed_ranges_.upper_bound({volume_id, end_block});
+  while (next != zeroed_ranges_.begin()) {
+    const auto range = std::prev(next);
+    if (range->first.first != volume_id || range->second < first_block) break;
+    first_block = std::min(first_block, range->first.second);
+    end_block = std::max(end_block, range->second);
+    next = zeroed_ranges_.erase(range);
+  }
+  zeroed_ranges_[{volume_id, first_block}] = end_block;
+}
+
+bool IndexGeneration::is_zeroed(const BlockKey& key) const {
+  const auto next = zeroed_ranges_.upper_bound(key);
+  if (next == zeroed_ranges_.begin()) return false;
+  const auto range = std::prev(next);
+  return range->first.first == key.first && key.second < range->second;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,234 @@
+#include "pool/state/pool_state.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "protocol/frame.h"
+
+namespace pairstore {
+namespace {
+
+constexpr uint32_t kMetadataFormatVersion = 1;
+
+Status make_malformed_record_error(const Record& record) {
+  return make_error(ErrorCode::kCorruption, "journal record {} is malformed", record.header.lsn);
+}
+
+}  // namespace
+
+Status PoolState::load_checkpoint(ByteSpan metadata) {
+  const auto message = parse_message<proto::PoolMetadata>(metadata);
+  if (!message) return make_error(ErrorCode::kCorruption, "the checkpoint's metadata is malformed");
+  if (!metadata.empty() && message->format_version() != kMetadataFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the checkpoint has metadata version {}, but this release reads version {}",
+                      message->format_version(), kMetadataFormatVersion);
+  }
+  catalog_.load(*message);
+  sessions_.load(*message);
+  if (Status status = access_.load(message->access()); !status) return status;
+  exports_.load(*message);
+  imports_.load(*message);
+  generations_.clear();
+  generations_.push_back({.begin_offset = ring_.get_tail().offset});
+  checkpoint_metadata_ = view_as_text(metadata);
+  allocation_bytes_ = 0;
+  read_barrier_offset_ = 0;
+  ++metadata_version_;
+  return {};
+}
+
+Status PoolState::apply_record(const Record& record) {
+  const RecordHeader& header = record.header;
+  if (header.type == RecordType::kPadding) return {};
+  if (header.type == RecordType::kBoundary) {
+    seal_generation(record.end);
+    return {};
+  }
+  generations_.back().has_records = true;
+  if (header.type != RecordType::kWrite) read_barrier_offset_ = record.end.offset;
+  Status status = apply_effect(record);
+  sessions_.record_result(header.client_id, header.sequence_number,
+                          header.sequence_number - header.unanswered_count,
+                          status ? ErrorCode::kOk : status.error().code);
+  return status;
+}
+
+bool PoolState::release_checkpoint(const JournalPosition& checkpoint) {
+  if (checkpoint == ring_.get_tail()) return true;
+  const auto open_generation = std::prev(generations_.end());
+  const auto last =
+      std::ranges::find(generations_.begin(), open_generation, checkpoint, &Generation::end);
+  if (last == open_generation) return false;
+  checkpoint_metadata_ = std::move(last->metadata);
+  ring_.truncate_prefix(checkpoint);
+  while (generations_.front().begin_offset < ring_.get_tail().offset) {
+    allocation_bytes_ -= generations_.front().allocation_bytes;
+    generations_.pop_front();
+  }
+  return true;
+}
+
+bool PoolState::is_volume_operation(const proto::Command& command) const {
+  if (command.has_move()) {
+    // Each host that follows a move sends an activation, and all but the first do nothing.
+    return !command.move().has_activate_import() ||
+           imports_.get_imports().contains(command.move().move_id());
+  }
+  return command.has_delete_volume() || command.has_clone_volume() ||
+         command.has_create_snapshot() || command.has_restore_snapshot();
+}
+
+Status PoolState::apply_effect(const Record& record) {
+  switch (record.header.type) {
+    case RecordType::kWrite:
+    case RecordType::kZero:
+      return apply_block_record(record);
+    case RecordType::kCommand:
+      return apply_command(record);
+    case RecordType::kRefusal:
+      return make_error(record.header.status, "{}", describe_error_code(record.header.status));
+    default:
+      return make_malformed_record_error(record);
+  }
+}
+
+Status PoolState::apply_block_record(const Record& record) {
+  const RecordHeader& header = record.header;
+  if (!catalog_.check_write_range(header.volume_id, header.volume_offset, header.length)) {
+    return make_malformed_record_error(record);
+  }
+  access_.record_write(header.client_id, header.volume_id);
+  Generation& generation = generations_.back();
+  const uint64_t first_sector = header.volume_offset / kSectorSize;
+  const uint64_t sector_count = header.length / kSectorSize;
+  if (header.type == RecordType::kWrite) {
+    generation.index.add_sectors(header.volume_id, first_sector, sector_count,
+                                 make_sector_ref(ring_, record.payload_offset));
+  } else {
+    generation.index.add_zeroes(header.volume_id, first_sector, sector_count);
+  }
+  generation.allocation_bytes += header.allocation_bytes;
+  allocation_bytes_ += header.allocation_bytes;
+  return {};
+}
+
+Status PoolState::apply_command(const Record& record) {
+  const auto command = parse_message<proto::JournalCommand>(record.payload);
+  if (!command) return make_malformed_record_error(record);
+  switch (command->operation_case()) {
+    case proto::JournalCommand::kHostCommand:
+      ++metadata_version_;
+      return apply_host_command(command->host_command(), record.header.client_id);
+    case proto::JournalCommand::kOpenSession:
+      return sessions_.open_session(command->open_session(), record.header.epoch);
+    case proto::JournalCommand::kExpireClientId:
+      close_session(command->expire_client_id(), /*keeps_claims=*/true);
+      return {};
+    case proto::JournalCommand::OPERATION_NOT_SET:
+      break;
+  }
+  return make_malformed_record_error(record);
+}
+
+Status PoolState::apply_host_command(const proto::Command& command, ClientId client_id) {
+  if (is_volume_operation(command) && generations_.back().index.has_data()) {
+    return make_error(ErrorCode::kCorruption, "a volume operation lacks its boundary record");
+  }
+  if (command.has_expected_catalog_generation() &&
+      command.expected_catalog_generation() != catalog_.get_generation()) {
+    return make_error(ErrorCode::kStaleRequest, "the catalog generation is {}, not {}",
+                      catalog_.get_generation(), command.expected_catalog_generation());
+  }
+  switch (command.operation_case()) {
+    case proto::Command::kAdvanceCatalogGeneration:
+      catalog_.advance_generation();
+      return {};
+    case proto::Command::kFenceEarlierSessions:
+      for (const ClientId fenced_id : sessions_.fence_earlier_sessions(client_id)) {
+        access_.end_session(fenced_id, /*keeps_claims=*/true);
+      }
+      return {};
+    case proto::Command::kCloseSession:
+      close_session(client_id, command.close_session().keeps_claims());
+      return {};
+    case proto::Command::kAccess:
+      return access_.apply_command(command.access(), client_id);
+    case proto::Command::kCreateVolume:
+      return create_volume(command.create_volume());
+    case proto::Command::kResizeVolume:
+      return catalog_.resize_volume(command.resize_volume());
+    case proto::Command::kSetVolumeLimits:
+      return catalog_.set_limits(command.set_volume_limits());
+    case proto::Command::kDeleteVolume:
+      return delete_volume(command);
+    case proto::Command::kCloneVolume:
+      return add_operations(catalog_.clone_volume(command.clone_volume()));
+    case proto::Command::kCreateSnapshot:
+      record_probe("snapshot.applied");
+      return add_operations(catalog_.create_snapshot(command.create_snapshot()));
+    case proto::Command::kRestoreSnapshot:
+      return restore_snapshot(command);
+    case proto::Command::kMove:
+      return add_operations(ExportTable::accepts_command(command.move())
+                                ? exports_.apply_command(command.move())
+                                : imports_.apply_command(command.move()));
+    case proto::Command::OPERATION_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "this release does not know the command");
+}
+
+Status PoolState::create_volume(const proto::Command::CreateVolume& command) {
+  Status status = catalog_.create_volume(command);
+  if (status) access_.set_shared(catalog_.find_by_name(command.name())->id(), command.is_shared());
+  return status;
+}
+
+Status PoolState::delete_volume(const proto::Command& command) {
+  Status status = access_.check_unclaimed(command.delete_volume().name());
+  if (!status && !command.is_forced()) return status;
+  return add_operations(catalog_.delete_volume(command.delete_volume()));
+}
+
+Status PoolState::restore_snapshot(const proto::Command& command) {
+  const auto& volume_names = command.restore_snapshot().volume_names();
+  for (const std::string& name : volume_names) {
+    if (Status status = access_.check_unclaimed(name); !status && !command.is_forced()) {
+      return status;
+    }
+  }
+  Status status = add_operations(catalog_.restore_snapshot(command.restore_snapshot()));
+  if (!status) return status;
+  for (const std::string& name : volume_names) access_.fence_registered_writer(name);
+  return {};
+}
+
+Status PoolState::add_operations(const VolumeCatalog::Operations& operations) {
+  if (!operations) return forward_error(operations);
+  for (const VolumeOperation& operation : *operations) {
+    if (operation.source_id == 0) access_.remove_volume(operation.target_id);
+    generations_.back().index.add_volume_operation(operation);
+  }
+  return {};
+}
+
+void PoolState::close_session(ClientId client_id, bool keeps_claims) {
+  sessions_.close_session(client_id);
+  access_.end_session(client_id, keeps_claims);
+}
+
+void PoolState::seal_generation(const JournalPosition& end) {
+  proto::PoolMetadata metadata;
+  metadata.set_format_version(kMetadataFormatVersion);
+  catalog_.save(metadata);
+  sessions_.save(metadata);
+  access_.save(*metadata.mutable_access());
+  exports_.save(metadata);
+  imports_.save(metadata);
+  generations_.back().end = end;
+  generations_.back().metadata = metadata.SerializeAsString();
+  generations_.push_back({.begin_offset = end.offset});
+}
+
+}  // namespace pairstore

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <deque>
+
+#include "pool/access/access_control.h"
+#include "pool/moves/export_table.h"
+#include "pool/moves/import_table.h"
+#include "pool/state/index_generation.h"
+#include "pool/state/session_table.h"
+#include "pool/state/volume_catalog.h"
+
+namespace pairstore {
+
+// The records between two boundaries.
+struct Generation {
+  IndexGeneration index;
+  uint64_t begin_offset = 0;
+  uint64_t allocation_bytes = 0;
+  bool has_records = false;
+  // These two are set by the boundary that seals the generation.
+  JournalPosition end;
+  std::string metadata;
+};
+
+// What the live records of a journal ring add to the last checkpoint. It is a deterministic
+// function of those records, so the owner and its partner each maintain an identical one.
+class PoolState {
+ public:
+  explicit PoolState(JournalRing& ring) : ring_(ring) {}
+  PoolState(const PoolState&) = delete;
+  PoolState& operator=(const PoolState&) = delete;
+  ~PoolState() = default;
+
+  // Starts from the checkpoint at the ring's tail. metadata is empty for a new pool.
+  Status load_checkpoint(ByteSpan metadata);
+  // Applies the next record, and returns the result of its request.
+  Status apply_record(const Record& record);
+  // Frees the records and generations up to a committed checkpoint. Returns false, and frees
+  // nothing, unless checkpoint is the ring's tail or the end of a sealed generation.
+  [[nodiscard]] bool release_checkpoint(const JournalPosition& checkpoint);
+
+  // True if the command must be preceded by a boundary when the open generation has data.
+  [[nodiscard]] bool is_volume_operation(const proto::Command& command) const;
+
+  [[nodiscard]] JournalRing& get_ring() const { return ring_; }
+  [[nodiscard]] const VolumeCatalog& get_catalog() const { return catalog_; }
+  [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
+  [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
+  [[nodiscard]] const AccessControl& get_access() const { return access_; }
+  [[nodiscard]] const ExportTable& get_exports() const { return exports_; }
+  [[nodiscard]] const ImportTable& get_imports() const { return imports_; }
+  // Oldest first. The last one is open, and the others are sealed.
+  [[nodiscard]] const std::deque<Generation>& get_generations() const { return generations_; }
+  [[nodiscard]] const std::string& get_checkpoint_metadata() const { return checkpoint_metadata_; }
+  // The pool space reserved by all live records.
+  [[nodiscard]] uint64_t get_allocation_bytes() const { return allocation_bytes_; }
+  // The end of the last record that can affect a read other than by supplying its data.
+  [[nodiscard]] uint64_t get_read_barrier_offset() const { return read_barrier_offset_; }
+  // Increases whenever the catalog may have changed. Local to this process.
+  [[nodiscard]] uint64_t get_metadata_version() const { return metadata_version_; }
+
+ private:
+  Status apply_effect(const Record& record);
+  Status apply_block_record(const Record& record);
+  Status apply_command(const Record& record);
+  Status apply_host_command(const proto::Command& command, ClientId client_id);
+  Status create_volume(const proto::Command::CreateVolume& command);
+  Status delete_volume(const proto::Command& command);
+  Status restore_snapshot(const proto::Command& command);
+  Status add_operations(const VolumeCatalog::Operations& operations);
+  void close_session(ClientId client_id, bool keeps_claims);
+  void seal_generation(const JournalPosition& end);
+
+  JournalRing& ring_;
+  VolumeCatalog catalog_;
+  SessionTable sessions_;
+  AccessControl access_{catalog_, sessions_};
+  ExportTable exports_{catalog_, access_};
+  ImportTable imports_{catalog_, access_};
+  std::deque<Generation> generations_{1};
+  std::string checkpoint_metadata_;
+  uint64_t allocation_bytes_ = 0;
+  uint64_t read_barrier_offset_ = 0;
+  uint64_t metadata_version_ = 0;
+};
+
+}  // namespace pairstore

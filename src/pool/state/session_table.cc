@@ -1,0 +1,191 @@
+#include "pool/state/session_table.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "protocol/host_protocol.h"
+
+namespace pairstore {
+namespace {
+
+constexpr uint8_t kNotExecuted = 255;
+constexpr size_t kMaxInstanceNameSize = 512;
+// Client IDs start with the epoch, so that none is reused after an operator has accepted data loss.
+constexpr unsigned kClientIdEpochShift = 32;
+
+}  // namespace
+
+void SessionTable::load(const proto::PoolMetadata& metadata) {
+  sessions_.clear();
+  last_client_id_ = metadata.last_client_id();
+  for (const auto& entry : metadata.sessions()) {
+    sessions_[entry.client_id()] = {.owner = {entry.credential_id(), entry.first_client_id()},
+                                    .instance_name = entry.instance_name(),
+                                    .incarnation = entry.incarnation(),
+                                    .is_fenced = entry.is_fenced(),
+                                    .first_unanswered = entry.first_unanswered(),
+                                    .results = {entry.results().begin(), entry.results().end()}};
+  }
+}
+
+void SessionTable::save(proto::PoolMetadata& metadata) const {
+  metadata.set_last_client_id(last_client_id_);
+  for (const auto& [client_id, session] : sessions_) {
+    auto& entry = *metadata.add_sessions();
+    entry.set_client_id(client_id);
+    entry.set_credential_id(session.owner.credential_id);
+    entry.set_first_client_id(session.owner.first_client_id);
+    entry.set_instance_name(session.instance_name);
+    entry.set_incarnation(session.incarnation);
+    entry.set_is_fenced(session.is_fenced);
+    entry.set_first_unanswered(session.first_unanswered);
+    entry.set_results(std::string(session.results.begin(), session.results.end()));
+  }
+}
+
+std::vector<ClientId> SessionTable::list_sessions(CredentialId credential_id) const {
+  std::vector<ClientId> client_ids;
+  for (const auto& [client_id, session] : sessions_) {
+    if (session.owner.credential_id == credential_id) client_ids.push_back(client_id);
+  }
+  return client_ids;
+}
+
+bool SessionTable::has_nvme_session(CredentialId credential_id) const {
+  return std::ranges::any_of(sessions_, [credential_id](const auto& entry) {
+    const Session& session = entry.second;
+    return session.owner.credential_id == credential_id && !session.is_fenced &&
+           session.instance_name == kNvmeInstanceName;
+  });
+}
+
+Status SessionTable::check_owner(ClientId client_id, CredentialId credential_id) const {
+  const auto session = find_session(client_id);
+  if (!session) return forward_error(session);
+  if ((*session)->owner.credential_id == credential_id) return {};
+  return make_error(ErrorCode::kPermissionDenied, "client ID {} belongs to another host",
+                    client_id);
+}
+
+Status SessionTable::check_session(ClientId client_id) const {
+  const auto session = find_session(client_id);
+  return session ? Status() : forward_error(session);
+}
+
+Result<std::optional<ErrorCode>> SessionTable::find_result(ClientId client_id,
+                                                           uint64_t sequence_number) const {
+  const auto found = find_session(client_id);
+  if (!found) return forward_error(found);
+  if (is_mutation_enabled(Mutation::kSkipDuplicateTable)) return std::nullopt;
+  const Session& session = **found;
+  if (sequence_number < session.first_unanswered) {
+    record_probe("sessions.stale_request");
+    return make_error(ErrorCode::kStaleRequest,
+                      "sequence number {} is below the client's first unanswered one, {}",
+                      sequence_number, session.first_unanswered);
+  }
+  const uint64_t index = sequence_number - session.first_unanswered;
+  if (index >= session.results.size() || session.results[index] == kNotExecuted) {
+    return std::nullopt;
+  }
+  return static_cast<ErrorCode>(session.results[index]);
+}
+
+ClientId SessionTable::find_client(const proto::OpenSession& request) const {
+  for (const auto& [client_id, session] : sessions_) {
+    if (session.incarnation == request.incarnation() &&
+        session.is_instance(request.credential_id(), request.instance_name())) {
+      return client_id;
+    }
+  }
+  return 0;
+}
+
+Status SessionTable::open_session(const proto::OpenSession& request, Epoch epoch) {
+  const std::string& name = request.instance_name();
+  if (name.size() > kMaxInstanceNameSize) {
+    return make_error(ErrorCode::kInvalidArgument, "instance_name has {} bytes; the limit is {}",
+                      name.size(), kMaxInstanceNameSize);
+  }
+  if (request.expired_client_id() != 0 && !name.empty() &&
+      std::any_of(sessions_.upper_bound(request.expired_client_id()), sessions_.end(),
+                  [&](const auto& entry) {
+                    return entry.second.is_instance(request.credential_id(), name);
+                  })) {
+    return make_error(ErrorCode::kFenced, "a newer incarnation has replaced client {}",
+                      request.expired_client_id());
+  }
+  last_client_id_ = std::max(last_client_id_ + 1, epoch << kClientIdEpochShift);
+  const ClientId first_client_id =
+      request.first_client_id() == 0 ? last_client_id_ : request.first_client_id();
+  sessions_[last_client_id_] = {.owner = {request.credential_id(), first_client_id},
+                                .instance_name = name,
+                                .incarnation = request.incarnation()};
+  return {};
+}
+
+std::vector<ClientId> SessionTable::fence_earlier_sessions(ClientId client_id) {
+  const auto newest = sessions_.find(client_id);
+  if (newest == sessions_.end() || newest->second.instance_name.empty()) return {};
+  const Session& successor = newest->second;
+  std::vector<ClientId> fenced_ids;
+  for (auto& [earlier_id, session] : std::ranges::subrange(sessions_.begin(), newest)) {
+    if (!session.is_instance(successor.owner.credential_id, successor.instance_name)) continue;
+    record_probe("sessions.fenced");
+    session.is_fenced = true;
+    session.results.clear();
+    fenced_ids.push_back(earlier_id);
+  }
+  return fenced_ids;
+}
+
+void SessionTable::record_result(ClientId client_id, uint64_t sequence_number,
+                                 uint64_t first_unanswered, ErrorCode result) {
+  const auto entry = sessions_.find(client_id);
+  if (entry == sessions_.end()) return;
+  Session& session = entry->second;
+  while (session.first_unanswered < first_unanswered && !session.results.empty()) {
+    session.results.pop_front();
+    ++session.first_unanswered;
+  }
+  session.first_unanswered = std::max(session.first_unanswered, first_unanswered);
+  const uint64_t index = sequence_number - session.first_unanswered;
+  if (index >= kSequenceWindowSize) return;
+  while (session.results.size() <= index) session.results.push_back(kNotExecuted);
+  session.results[index] = std::to_underlying(result);
+}
+
+void SessionTable::record_activity(ClientId client_id, TimePoint time) {
+  if (const auto entry = sessions_.find(client_id); entry != sessions_.end()) {
+    entry->second.last_activity = time;
+  }
+}
+
+void SessionTable::record_activity_of_all(TimePoint time) {
+  for (auto& [client_id, session] : sessions_) session.last_activity = time;
+}
+
+std::optional<std::pair<ClientId, TimePoint>> SessionTable::find_least_recently_active(
+    std::optional<CredentialId> credential_id) const {
+  std::optional<std::pair<ClientId, TimePoint>> oldest;
+  for (const auto& [client_id, session] : sessions_) {
+    if (credential_id && session.owner.credential_id != *credential_id) continue;
+    if (!oldest || session.last_activity < oldest->second)
+      oldest = {client_id, session.last_activity};
+  }
+  return oldest;
+}
+
+Result<const SessionTable::Session*> SessionTable::find_session(ClientId client_id) const {
+  const auto entry = sessions_.find(client_id);
+  if (entry == sessions_.end()) {
+    return make_error(ErrorCode::kSessionExpired, "client ID {} is unknown or has expired",
+                      client_id);
+  }
+  if (entry->second.is_fenced) {
+    return make_error(ErrorCode::kFenced, "a newer incarnation has replaced client {}", client_id);
+  }
+  return &entry->second;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,56 @@
+#include "protocol/api/api_client.h"
+
+#include "config/tls_config.h"
+#include "config/units.h"
+#include "protocol/api/http_client.h"
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kProbeTimeout = std::chrono::seconds(1);
+// Lets a manager report the timeout of a pool or of etcd before the client's own timeout.
+constexpr Duration kMaxResponseMargin = std::chrono::seconds(15);
+
+Result<ApiResponse> send_to_manager(const ClusterConfig& config, const ManagerConfig& manager,
+                                    const ApiRequest& request, Duration timeout) {
+  httplib::Request message;
+  message.method = request.method;
+  message.path = request.path;
+  message.set_header("Authorization", "Bearer " + derive_token(config.principal, config.secret));
+  message.set_header(kTimeoutHeader, format_duration(request.timeout));
+  if (request.method != "GET") {
+    message.set_header(kRequestIdHeader, request.id);
+    message.set_header("Content-Type", kJsonContentType);
+    message.body = format_json(request.body);
+  }
+  const Address address = add_tls_options(config, manager.name, manager.address);
+  httplib::Result result = create_http_client(address, timeout)->send(message);
+  if (result) return ApiResponse{.status = result->status, .body = std::move(result->body)};
+  return make_error(ErrorCode::kUnavailable, "{} at {}: {}", manager.name,
+                    manager.address.to_string(), describe_http_error(result.error()));
+}
+
+}  // namespace
+
+Result<Json> send_api_request(const ClusterConfig& config, ApiRequest request) {
+  if (request.id.empty()) request.id = generate_random_hex(16);
+  const Duration timeout = request.timeout + std::min(4 * request.timeout, kMaxResponseMargin);
+  // A frozen manager accepts connections, so it would otherwise use up the whole timeout.
+  std::vector<ManagerConfig> managers = config.managers;
+  const auto is_responsive = [&](const ManagerConfig& manager) {
+    return managers.size() == 1 ||
+           send_to_manager(config, manager, {.path = "/v1/health"}, kProbeTimeout);
+  };
+  std::ranges::rotate(managers, std::ranges::find_if(managers, is_responsive));
+
+  std::string failures;
+  for (const ManagerConfig& manager : managers) {
+    const Result<ApiResponse> response = send_to_manager(config, manager, request, timeout);
+    if (response) return parse_response(*response);
+    failures += response.error().message + "; ";
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "no manager answered: {}start one with `pairstore manager NODE`", failures);
+}
+
+}  // namespace pairstore

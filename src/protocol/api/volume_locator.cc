@@ -1,0 +1,80 @@
+#include "protocol/api/volume_locator.h"
+
+#include <csignal>
+#include <future>
+
+#include "config/topology.h"
+#include "protocol/api/api_client.h"
+#include "runtime/condition.h"
+
+namespace pairstore {
+namespace {
+
+// Short, because a host can also ask the pools.
+constexpr Duration kLookupTimeout = std::chrono::milliseconds(300);
+constexpr Duration kPollInterval = std::chrono::microseconds(500);
+
+ClusterConfig parse_pair(const ClusterConfig& cluster, const Json& location) {
+  PairConfig pair{.name = location.at("pair")};
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    const Json& controller = location.at("controllers").at(index);
+    pair.controllers[index] = {.name = controller.at("name"),
+                               .address = {controller.at("host"), controller.at("port")}};
+  }
+  for (const Json& name : location.at("pair_pools")) pair.pools.push_back({.name = name});
+  ClusterConfig extension = cluster;
+  extension.pairs = {pair};
+  return extension;
+}
+
+Result<PoolLocator> parse_location(const ClusterConfig& cluster, const Json& location) {
+  const std::string pool_name = location.at("pool");
+  if (auto pool = find_pool(cluster, pool_name)) return pool;
+  static std::mutex mutex;
+  static auto& extensions = *new std::map<std::pair<std::string, std::string>, ClusterConfig>();
+  const std::scoped_lock lock(mutex);
+  const auto entry = extensions.try_emplace({cluster.secret, format_json(location)},
+                                            parse_pair(cluster, location));
+  return find_pool(entry.first->second, pool_name);
+}
+
+Result<PoolLocator> request_location(const ClusterConfig& cluster, const std::string& name) {
+  sigset_t signals;
+  sigfillset(&signals);  // Above all SIGPIPE, which would end the application.
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const Result<Json> location = send_api_request(
+      cluster,
+      {.path = make_resource_path("volumes", name, "/location"), .timeout = kLookupTimeout});
+  if (!location) return forward_error(location);
+  try {
+    return parse_location(cluster, *location);
+  } catch (const Json::exception& error) {
+    return make_error(ErrorCode::kProtocolError, "malformed location: {}", error.what());
+  }
+}
+
+}  // namespace
+
+Json describe_location(const PoolLocator& pool) {
+  const PairConfig& pair = pool.get_pair();
+  Json location{{"pool", pool.get_pool().name}, {"pair", pair.name}};
+  for (const ControllerConfig& controller : pair.controllers) {
+    location["controllers"].push_back({{"name", controller.name},
+                                       {"host", controller.address.host},
+                                       {"port", controller.address.port}});
+  }
+  for (const PoolConfig& member : pair.pools) location["pair_pools"].push_back(member.name);
+  return location;
+}
+
+Task<Result<PoolLocator>> locate_volume_with_manager(Clock& clock, const ClusterConfig& cluster,
+                                                     std::string name) {
+  auto location =
+      std::async(std::launch::async, request_location, std::cref(cluster), std::move(name));
+  while (location.wait_for(Duration::zero()) != std::future_status::ready) {
+    co_await sleep_for(clock, kPollInterval);
+  }
+  co_return location.get();
+}
+
+}  // namespace pairstore

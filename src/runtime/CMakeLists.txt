@@ -1,0 +1,1 @@
+pairstore_add_library(runtime pairstore_base)

@@ -1,0 +1,1 @@
+pairstore_add_library(runtime_linux pairstore_runtime pairstore_runtime_tls PkgConfig::uring Threads::Threads)

@@ -1,0 +1,143 @@
+#include "runtime/linux/event_loop.h"
+
+#include <sched.h>
+
+#include <algorithm>
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kMaxBackgroundDuration = std::chrono::milliseconds(10);
+// Enough for the first disk log writes after a takeover.
+constexpr size_t kInitialDiskBufferSize = 4 * kMiB;
+
+}  // namespace
+
+BufferPool& EventLoop::get_disk_buffer_pool() {
+  disk_buffer_arena_.reserve_bytes(kInitialDiskBufferSize);
+  return disk_buffer_pool_;
+}
+
+void EventLoop::run_iteration(Duration max_wait) {
+  wait_for_events(max_wait);
+  // Read before the handlers run: a timeout that expires during a slow handler must not fire until
+  // the input that arrived in the meantime has been read.
+  const TimePoint wake_time = get_time();
+  wake_time_ = wake_time;
+  for (const epoll_event& event : ready_events_) {
+    if (auto* source = static_cast<EventSource*>(event.data.ptr))
+      source->handle_events(event.events);
+  }
+  ready_events_ = {};
+  callbacks_.run_callbacks();
+  timers_.run_zero_delay_timers();
+  flush_sources();
+  const Duration event_duration = get_time() - wake_time;
+  poll_policy_.record_work(event_duration);
+  run_background_work(wake_time, event_duration);
+}
+
+// Checkpoints run in short slices on timers. They get as much time as the events have just taken:
+// one slice per iteration would starve them under the load that needs them most.
+void EventLoop::run_background_work(TimePoint wake_time, Duration event_duration) {
+  const TimePoint end_time = get_time() + std::min(event_duration, kMaxBackgroundDuration);
+  timers_.run_expired_timers(wake_time);
+  while (timers_.run_yielded_timers() && get_time() < end_time) {
+  }
+  flush_sources();
+  busy_time_ += get_time() - wake_time;
+}
+
+void EventLoop::wait_for_events(Duration max_wait) {
+  const TimePoint start_time = get_time();
+  const TimePoint deadline = std::min(start_time + max_wait, timers_.get_next_deadline());
+  if (deadline <= start_time || !flush_queue_.empty()) {
+    collect_events(Duration::zero());
+    return;
+  }
+  const TimePoint poll_deadline = std::min(deadline, poll_policy_.get_poll_deadline(start_time));
+  TimePoint now = start_time;
+  while (now < poll_deadline && !collect_events(Duration::zero())) {
+    sched_yield();  // The thread that will produce the next event may be waiting for this core.
+    const TimePoint previous_time = std::exchange(now, get_time());
+    poll_policy_.record_yield(previous_time, now);
+  }
+  bool has_event = now < poll_deadline;
+  if (!has_event) {
+    has_event = collect_events(std::max(deadline - now, Duration::zero()));
+    now = get_time();
+  }
+  poll_policy_.record_wait(now - start_time, has_event);
+}
+
+bool EventLoop::collect_events(Duration timeout) {
+  const bool may_block = timeout > Duration::zero();
+  if (may_block) callbacks_.set_loop_blocked(true);
+  wait_on_epoll(callbacks_.has_callbacks() ? Duration::zero() : timeout);
+  if (may_block) callbacks_.set_loop_blocked(false);
+  return !ready_events_.empty() || callbacks_.has_callbacks();
+}
+
+void EventLoop::wait_on_epoll(Duration timeout) {
+  constexpr std::chrono::seconds kSecond(1);
+  timespec remaining{.tv_sec = timeout / kSecond, .tv_nsec = (timeout % kSecond).count()};
+  while (true) {
+    const int event_count = epoll_pwait2(epoll_.get(), event_storage_.data(),
+                                         kMaxEventsPerIteration, &remaining, nullptr);
+    if (event_count >= 0) {
+      ready_events_ = std::span(event_storage_).first(event_count);
+      return;
+    }
+    // SIGCONT interrupts the call. Polling again lets a resumed process read its input before its
+    // timeouts fire.
+    PAIRSTORE_CHECK(errno == EINTR);
+    remaining = {};
+  }
+}
+
+void EventLoop::flush_sources() {
+  const auto source_count = std::ssize(flush_queue_);
+  for (ptrdiff_t index = 0; index < source_count; ++index) {
+    if (EventSource* source = std::exchange(flush_queue_[index], nullptr)) {
+      source->is_flush_scheduled_ = false;
+      source->flush_output();
+    }
+  }
+  flush_queue_.erase(flush_queue_.begin(), flush_queue_.begin() + source_count);
+}
+
+EventSource::~EventSource() {
+  stop_watching();
+  if (is_flush_scheduled_) *std::ranges::find(loop_.flush_queue_, this) = nullptr;
+}
+
+Status EventSource::start_watching(int descriptor, uint32_t epoll_events) {
+  epoll_event event{.events = epoll_events, .data = {.ptr = this}};
+  if (epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) {
+    return make_error(ErrorCode::kUnavailable, "epoll_ctl failed: {}", describe_errno());
+  }
+  watched_descriptor_ = descriptor;
+  watched_events_ = epoll_events;
+  return {};
+}
+
+void EventSource::set_watched_events(uint32_t epoll_events) {
+  if (std::exchange(watched_events_, epoll_events) == epoll_events) return;
+  epoll_event event{.events = epoll_events, .data = {.ptr = this}};
+  PAIRSTORE_CHECK(epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_MOD, watched_descriptor_, &event) == 0);
+}
+
+void EventSource::stop_watching() {
+  if (watched_descriptor_ < 0) return;
+  // close() alone would leave the registration in place while a forked child holds a duplicate.
+  epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, std::exchange(watched_descriptor_, -1), nullptr);
+  for (epoll_event& event : loop_.ready_events_) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
+}
+
+void EventSource::schedule_flush() {
+  if (!std::exchange(is_flush_scheduled_, true)) loop_.flush_queue_.push_back(this);
+}
+
+}  // namespace pairstore

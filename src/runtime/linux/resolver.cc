@@ -1,0 +1,39 @@
+#include "runtime/linux/resolver.h"
+
+#include <thread>
+
+namespace pairstore {
+
+void Resolver::resolve(const Address& address, ResultCallback on_result) {
+  const auto literal = resolve_address(address, NameLookup::kDisabled);
+  if (literal || address.port == 0) {
+    on_result(literal);
+    return;
+  }
+  CacheEntry& entry = cache_[address];
+  if (!std::exchange(entry.is_lookup_running, true)) start_lookup(address);
+  if (entry.addresses.empty()) {
+    entry.waiters.push_back(std::move(on_result));
+  } else {
+    on_result(entry.addresses);
+  }
+}
+
+void Resolver::start_lookup(const Address& address) {
+  // Detached, because getaddrinfo() cannot be cancelled and must not delay a shutdown.
+  std::thread([this, address, loop_queue = loop_queue_] {
+    loop_queue->post_callback(
+        [this, address, result = resolve_address(address, NameLookup::kBlocking)] {
+          finish_lookup(address, result);
+        });
+  }).detach();
+}
+
+void Resolver::finish_lookup(const Address& address, const Result<SocketAddresses>& result) {
+  CacheEntry& entry = cache_[address];
+  entry.is_lookup_running = false;
+  if (result) entry.addresses = *result;
+  for (auto& waiter : std::exchange(entry.waiters, {})) waiter(result);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "runtime/linux/event_loop.h"
+#include "runtime/network.h"
+
+namespace pairstore {
+
+// Blocks while a host name resolves, and listens on the first of its addresses that this machine
+// has. A Unix socket gets mode 0600, replaces a stale socket file, and is removed with the
+// Listener.
+Result<std::unique_ptr<Listener>> listen_on_socket(EventLoop& loop, const Address& address,
+                                                   Callback<std::unique_ptr<Stream>> on_accept);
+
+}  // namespace pairstore

@@ -1,0 +1,278 @@
+#include "runtime/linux/socket_stream.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <climits>
+#include <variant>
+
+namespace pairstore {
+namespace {
+
+// Per stream and iteration, which bounds how long one busy stream delays the others.
+constexpr size_t kReceiveSize = 256 * kKiB;
+// From this size, copying a send into the output queue costs more than a system call of its own.
+constexpr size_t kDirectSendSize = 32 * kKiB;
+
+class SocketStream final : public Stream, private EventSource {
+ public:
+  SocketStream(EventLoop& loop, Address server_address)
+      : EventSource(loop),
+        server_address_(std::move(server_address)),
+        input_(std::make_shared<ByteQueue>(loop.get_buffer_pool())),
+        output_(loop.get_buffer_pool()),
+        notification_timer_(loop.get_clock().create_timer([this] { notify_handler(); })) {}
+
+  ~SocketStream() override {
+    if (state_ == State::kConnected && output_.get_size() > 0) write_to_socket({});
+    stop_watching();
+  }
+
+  void start_connecting(Resolver& resolver) {
+    resolver.resolve(server_address_, [this, lifetime = std::weak_ptr(lifetime_)](
+                                          const Result<SocketAddresses>& addresses) {
+      if (lifetime.expired()) return;
+      if (addresses) untried_addresses_ = *addresses;
+      connect_to_next_address(addresses ? "" : addresses.error().message);
+    });
+  }
+
+  Status adopt_socket(FileDescriptor socket) {
+    socket_ = std::move(socket);
+    state_ = State::kConnected;
+    return start_watching(socket_.get(), EPOLLIN);
+  }
+
+  DetachedStream detach_socket() {
+    PAIRSTORE_CHECK(std::exchange(state_, State::kClosed) == State::kConnected);
+    stop_watching();
+    return {.socket = std::move(socket_),
+            .server_address = server_address_,
+            .input = copy_bytes(input_->get_bytes()),
+            .output = copy_bytes(output_.get_bytes())};
+  }
+
+  Status adopt_detached_socket(DetachedStream detached) {
+    is_paused_ = true;
+    input_->append_bytes(detached.input);
+    output_.append_bytes(detached.output);
+    is_drain_expected_ = true;
+    schedule_flush();
+    return adopt_socket(std::move(detached.socket));
+  }
+
+  void set_handler(StreamHandler& handler) override { handler_ = &handler; }
+
+  void send(std::span<const ByteSpan> parts) override {
+    if (state_ == State::kClosed) return;
+    const bool is_direct = get_total_size(parts) >= kDirectSendSize && is_writable();
+    size_t sent_size = is_direct ? write_to_socket(parts) : 0;
+    for (const ByteSpan part : parts) {
+      const size_t skipped_size = std::min(sent_size, part.size());
+      sent_size -= skipped_size;
+      output_.append_bytes(part.subspan(skipped_size));
+    }
+    is_drain_expected_ = true;
+    schedule_flush();
+  }
+
+  [[nodiscard]] size_t get_queued_bytes() const override { return output_.get_size(); }
+
+  [[nodiscard]] std::string get_peer_host() const override {
+    SocketAddress peer;
+    return getpeername(socket_.get(), peer.get(), &peer.size) == 0 ? peer.format_host() : "";
+  }
+
+  void set_reading_paused(bool is_paused) override {
+    if (std::exchange(is_paused_, is_paused) == is_paused || state_ != State::kConnected) return;
+    if (!is_paused && input_->get_size() > 0) schedule_notification();
+    schedule_flush();
+  }
+
+ private:
+  enum class State : uint8_t {
+    kConnecting,     // Resolving the address, or waiting for connect().
+    kConnectFailed,  // notification_timer_ will report connect_failure_.
+    kConnected,
+    kClosed,  // handle_close() has been called.
+  };
+
+  void connect_to_next_address(std::string previous_failure) {
+    connect_failure_ = std::move(previous_failure);
+    close_socket();
+    while (!untried_addresses_.empty()) {
+      const Status status = connect_to(untried_addresses_.front());
+      untried_addresses_.erase(untried_addresses_.begin());
+      if (status) return;
+      connect_failure_ = status.error().message;
+    }
+    state_ = State::kConnectFailed;
+    schedule_notification();
+  }
+
+  Status connect_to(const SocketAddress& address) {
+    auto socket = create_socket(address);
+    if (!socket) return forward_error(socket);
+    if (::connect(socket->get(), address.get(), address.size) != 0 && errno != EINPROGRESS) {
+      return make_error(ErrorCode::kUnavailable, "{}", describe_errno());
+    }
+    socket_ = std::move(*socket);
+    return start_watching(socket_.get(), EPOLLOUT);
+  }
+
+  void finish_connecting() {
+    if (const int error_number = get_connect_error(socket_); error_number != 0) {
+      connect_to_next_address(describe_errno(error_number));
+      return;
+    }
+    state_ = State::kConnected;
+    schedule_flush();
+  }
+
+  // The delay is positive, so that a handler that reacts by retrying cannot monopolize the loop.
+  void schedule_notification() { notification_timer_->start(Duration(1)); }
+
+  void notify_handler() {
+    if (state_ == State::kConnectFailed) {
+      report_close(connect_failure_);
+    } else if (!is_paused_) {
+      deliver_input();
+    }
+  }
+
+  void handle_events(uint32_t epoll_events) override {
+    if (state_ == State::kConnecting) {
+      finish_connecting();
+      return;
+    }
+    if ((epoll_events & EPOLLOUT) != 0) {
+      is_send_blocked_ = false;
+      schedule_flush();
+    }
+    const bool is_broken = (epoll_events & (EPOLLERR | EPOLLHUP)) != 0;
+    if (is_paused_) {
+      if (is_broken) report_close("closed by the peer");
+    } else if (notification_timer_->is_pending()) {
+      // Input that was buffered during a pause goes first. This bounds the buffer, and keeps the
+      // end of the stream from overtaking it.
+      notification_timer_->cancel();
+      deliver_input();
+    } else if (is_broken || (epoll_events & EPOLLIN) != 0) {
+      read_from_socket();
+    }
+  }
+
+  void read_from_socket() {
+    const MutableByteSpan space = input_->prepare_bytes(kReceiveSize);
+    const ssize_t result = recv(socket_.get(), space.data(), space.size(), 0);
+    const int error_number = errno;
+    input_->commit_bytes(std::max<ssize_t>(result, 0));
+    if (result > 0) {
+      deliver_input();
+    } else if (result == 0) {
+      report_close("closed by the peer");
+    } else if (error_number != EAGAIN) {
+      report_close(describe_errno(error_number));
+    }
+  }
+
+  void deliver_input() {
+    if (input_->get_size() == 0) return;
+    const std::weak_ptr lifetime = lifetime_;
+    const auto input = input_;
+    const size_t consumed_size = handler_->handle_data(input->get_bytes());
+    if (!lifetime.expired()) input->consume_bytes(consumed_size);
+  }
+
+  void flush_output() override {
+    if (state_ != State::kConnected) return;
+    if (is_writable() && output_.get_size() > 0) write_to_socket({});
+    const bool is_drained = output_.get_size() == 0;
+    set_watched_events((is_paused_ ? 0U : EPOLLIN) | (is_drained ? 0U : EPOLLOUT));
+    if (is_drained && std::exchange(is_drain_expected_, false)) handler_->handle_drain();
+  }
+
+  [[nodiscard]] bool is_writable() const {
+    return state_ == State::kConnected && !is_send_blocked_;
+  }
+
+  // Sends the output queue and then parts in one system call. Returns how much of parts it sent.
+  // A broken connection is reported by the read side, after the input that precedes the failure.
+  size_t write_to_socket(std::span<const ByteSpan> parts) {
+    absl::InlinedVector<iovec, 16> vectors;
+    size_t total_size = 0;
+    const auto add_vector = [&](ByteSpan bytes) {
+      if (bytes.empty() || vectors.size() == IOV_MAX) return;
+      vectors.push_back({const_cast<std::byte*>(bytes.data()), bytes.size()});
+      total_size += bytes.size();
+    };
+    add_vector(output_.get_bytes());
+    for (const ByteSpan part : parts) add_vector(part);
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    const ssize_t result = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+    if (result < 0 && errno != EAGAIN) shutdown(socket_.get(), SHUT_RDWR);
+    const size_t sent_size = std::max<ssize_t>(result, 0);
+    is_send_blocked_ = sent_size < total_size;
+    const size_t dequeued_size = std::min(sent_size, output_.get_size());
+    output_.consume_bytes(dequeued_size);
+    return sent_size - dequeued_size;
+  }
+
+  void close_socket() {
+    stop_watching();
+    socket_ = {};
+  }
+
+  void report_close(std::string_view cause) {
+    const Error error{ErrorCode::kUnavailable,
+                      fmt::format("connection to {} {}: {}", server_address_.to_string(),
+                                  state_ == State::kConnected ? "ended" : "failed", cause)};
+    state_ = State::kClosed;
+    close_socket();
+    notification_timer_->cancel();
+    output_.consume_bytes(output_.get_size());
+    handler_->handle_close(error);
+  }
+
+  Address server_address_;
+  SocketAddresses untried_addresses_;
+  std::string connect_failure_;
+  FileDescriptor socket_;
+  StreamHandler* handler_ = nullptr;
+  std::shared_ptr<ByteQueue> input_;  // Shared, because handle_data() may destroy this object.
+  ByteQueue output_;
+  std::unique_ptr<Timer> notification_timer_;
+  State state_ = State::kConnecting;
+  bool is_paused_ = false;
+  bool is_send_blocked_ = false;
+  bool is_drain_expected_ = false;
+  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> connect_socket_stream(EventLoop& loop, Resolver& resolver,
+                                              const Address& address) {
+  auto stream = std::make_unique<SocketStream>(loop, address);
+  stream->start_connecting(resolver);
+  return stream;
+}
+
+Result<std::unique_ptr<Stream>> adopt_socket_stream(EventLoop& loop, FileDescriptor socket,
+                                                    const Address& listen_address) {
+  auto stream = std::make_unique<SocketStream>(loop, listen_address);
+  if (auto status = stream->adopt_socket(std::move(socket)); !status) return forward_error(status);
+  return stream;
+}
+
+DetachedStream detach_stream(std::unique_ptr<Stream> stream) {
+  return dynamic_cast<SocketStream&>(*stream).detach_socket();
+}
+
+Result<std::unique_ptr<Stream>> adopt_detached_stream(EventLoop& loop, DetachedStream detached) {
+  auto stream = std::make_unique<SocketStream>(loop, detached.server_address);
+  const Status status = stream->adopt_detached_socket(std::move(detached));
+  if (!status) return forward_error(status);
+  return stream;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "runtime/linux/detached_stream.h"
+#include "runtime/linux/event_loop.h"
+#include "runtime/linux/resolver.h"
+#include "runtime/network.h"
+
+namespace pairstore {
+
+std::unique_ptr<Stream> connect_socket_stream(EventLoop& loop, Resolver& resolver,
+                                              const Address& address);
+
+// socket was accepted on listen_address.
+Result<std::unique_ptr<Stream>> adopt_socket_stream(EventLoop& loop, FileDescriptor socket,
+                                                    const Address& listen_address);
+
+Result<std::unique_ptr<Stream>> adopt_detached_stream(EventLoop& loop, DetachedStream detached);
+
+}  // namespace pairstore

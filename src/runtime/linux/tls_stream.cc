@@ -1,0 +1,219 @@
+#include "runtime/linux/tls_stream.h"
+
+#include <variant>
+
+#include "runtime/tls/tls_contexts.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+// Per stream and iteration, so that a peer cannot occupy the loop with tiny records or key updates.
+// OpenSSL reads twice for each record.
+constexpr int kMaxTransportReadCount = 256;
+
+class TlsStream final : public Stream, private StreamHandler {
+ public:
+  TlsStream(EventLoop& loop, std::unique_ptr<Stream> transport, OpenSslHandle<SSL> session,
+            Address server_address)
+      : clock_(loop.get_clock()),
+        transport_(std::move(transport)),
+        session_(std::move(session)),
+        server_address_(std::move(server_address)),
+        input_(std::make_shared<ByteQueue>(loop.get_buffer_pool())),
+        output_(loop.get_buffer_pool()),
+        flush_timer_(loop.get_clock().create_timer([this] { flush_output(); })),
+        resume_timer_(loop.get_clock().create_timer([this] { resume_reading(); })) {
+    BIO* bio = BIO_new(get_transport_method());
+    BIO_set_data(bio, this);
+    SSL_set_bio(session_.get(), bio, bio);
+    transport_->set_handler(*this);
+    if (SSL_is_server(session_.get()) == 0) SSL_do_handshake(session_.get());
+  }
+
+  ~TlsStream() override { flush_output(); }
+
+  void set_handler(StreamHandler& handler) override { handler_ = &handler; }
+
+  // Encrypts each full record at once, and the rest at the end of the iteration.
+  void send(std::span<const ByteSpan> parts) override {
+    if (!transport_) return;
+    for (ByteSpan part : parts) {
+      if (is_established_ && output_.get_size() + part.size() >= kRecordSize) {
+        const size_t completion_size = (kRecordSize - output_.get_size()) % kRecordSize;
+        output_.append_bytes(part.first(completion_size));
+        flush_output();
+        const size_t direct_size = align_down(part.size() - completion_size, kRecordSize);
+        encrypt_bytes(part.subspan(completion_size, direct_size));
+        part = part.subspan(completion_size + direct_size);
+      }
+      output_.append_bytes(part);
+    }
+    if (!flush_timer_->is_pending()) flush_timer_->start(Duration::zero());
+  }
+
+  [[nodiscard]] size_t get_queued_bytes() const override {
+    return transport_ ? output_.get_size() + transport_->get_queued_bytes() : 0;
+  }
+
+  [[nodiscard]] std::string get_peer_host() const override {
+    return transport_ ? transport_->get_peer_host() : "";
+  }
+
+  void set_reading_paused(bool is_paused) override {
+    if (std::exchange(is_paused_, is_paused) == is_paused || !transport_) return;
+    if (!is_paused && input_->get_size() > 0) {
+      resume_timer_->start(Duration(1));
+    } else {
+      resume_timer_->cancel();
+      transport_->set_reading_paused(is_paused);
+    }
+  }
+
+ private:
+  static const BIO_METHOD* get_transport_method() {
+    static const BIO_METHOD* const method = [] {
+      BIO_METHOD* result = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "pairstore stream");
+      BIO_meth_set_read(result, read_transport);
+      BIO_meth_set_write(result, write_transport);
+      // NOLINTNEXTLINE(google-runtime-int)
+      BIO_meth_set_ctrl(result, [](BIO*, int command, long, void*) {
+        return command == BIO_CTRL_FLUSH ? 1L : 0L;
+      });
+      return result;
+    }();
+    return method;
+  }
+
+  static int read_transport(BIO* bio, char* destination, int capacity) {
+    auto& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+    BIO_clear_retry_flags(bio);
+    if (stream.ciphertext_.empty() || ++stream.transport_read_count_ > kMaxTransportReadCount) {
+      BIO_set_retry_read(bio);
+      return -1;
+    }
+    const size_t size = std::min<size_t>(capacity, stream.ciphertext_.size());
+    std::memcpy(destination, stream.ciphertext_.data(), size);
+    stream.ciphertext_ = stream.ciphertext_.subspan(size);
+    return static_cast<int>(size);
+  }
+
+  static int write_transport(BIO* bio, const char* source, int size) {
+    const auto& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
+    stream.transport_->send(std::array{view_as_bytes(std::string_view(source, size))});
+    return size;
+  }
+
+  void flush_output() {
+    if (!is_established_) return;
+    encrypt_bytes(output_.get_bytes());
+    output_.consume_bytes(output_.get_size());
+  }
+
+  // A write fails if the peer has left a key update incomplete. Only a timer may report that.
+  void encrypt_bytes(ByteSpan bytes) {
+    size_t written_size = 0;
+    if (bytes.empty() || failure_timer_ ||
+        SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &written_size) == 1) {
+      return;
+    }
+    failure_timer_ =
+        clock_.create_timer([this, error = make_tls_error()] { handle_close(Error(error)); });
+    failure_timer_->start(Duration::zero());
+  }
+
+  size_t handle_data(ByteSpan data) override {
+    ciphertext_ = data;
+    const Status status = decrypt_input();
+    const size_t consumed_size = data.size() - std::exchange(ciphertext_, {}).size();
+    if (!status) is_established_ = false;
+    if (status && !is_established_ && SSL_is_init_finished(session_.get()) == 1) {
+      is_established_ = true;
+      flush_output();
+    }
+    if (!deliver_input()) return consumed_size;
+    if (!status) {
+      handle_close(status.error());
+    } else if (consumed_size < data.size() && !is_paused_ && !resume_timer_->is_pending()) {
+      // Resuming presents the rest again in the next iteration.
+      transport_->set_reading_paused(true);
+      transport_->set_reading_paused(false);
+    }
+    return consumed_size;
+  }
+
+  Status decrypt_input() {
+    transport_read_count_ = 0;
+    while (true) {
+      const MutableByteSpan space = input_->prepare_bytes(ciphertext_.size() + kRecordSize);
+      size_t size = 0;
+      const int result = SSL_read_ex(session_.get(), space.data(), space.size(), &size);
+      input_->commit_bytes(result == 1 ? size : 0);
+      if (result == 1) continue;
+      if (BIO_should_read(SSL_get_rbio(session_.get())) != 0) return {};
+      return std::unexpected(make_tls_error());
+    }
+  }
+
+  // Returns false if the handler has destroyed this object.
+  bool deliver_input() {
+    if (is_paused_ || input_->get_size() == 0) return true;
+    const std::weak_ptr lifetime = lifetime_;
+    const auto input = input_;
+    const size_t consumed_size = handler_->handle_data(input->get_bytes());
+    if (!lifetime.expired()) input->consume_bytes(consumed_size);
+    return !lifetime.expired();
+  }
+
+  // Buffered plaintext goes first. This bounds it, and keeps the end of the stream behind it.
+  void resume_reading() {
+    if (deliver_input() && !is_paused_ && !resume_timer_->is_pending()) {
+      transport_->set_reading_paused(false);
+    }
+  }
+
+  void handle_drain() override {
+    if (is_established_ && output_.get_size() == 0) handler_->handle_drain();
+  }
+
+  void handle_close(const Error& error) override {
+    if (!transport_) return;
+    transport_.reset();
+    is_established_ = false;
+    resume_timer_->cancel();
+    handler_->handle_close(error);
+  }
+
+  [[nodiscard]] Error make_tls_error() const {
+    return {ErrorCode::kUnavailable,
+            fmt::format("TLS connection to {} failed: {}", server_address_.to_string(),
+                        describe_tls_failure(*session_))};
+  }
+
+  Clock& clock_;
+  std::unique_ptr<Stream> transport_;  // Null once handle_close() has been called.
+  OpenSslHandle<SSL> session_;
+  Address server_address_;
+  StreamHandler* handler_ = nullptr;
+  ByteSpan ciphertext_;  // What OpenSSL has yet to read during handle_data().
+  int transport_read_count_ = 0;
+  std::shared_ptr<ByteQueue> input_;  // Shared, because handle_data() may destroy this object.
+  ByteQueue output_;                  // Less than one record while is_established_.
+  std::unique_ptr<Timer> flush_timer_;
+  std::unique_ptr<Timer> resume_timer_;
+  std::unique_ptr<Timer> failure_timer_;  // Null unless a write has failed.
+  bool is_established_ = false;
+  bool is_paused_ = false;
+  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
+};
+
+}  // namespace
+
+std::unique_ptr<Stream> create_tls_stream(EventLoop& loop, std::unique_ptr<Stream> transport,
+                                          OpenSslHandle<SSL> session,
+                                          const Address& server_address) {
+  return std::make_unique<TlsStream>(loop, std::move(transport), std::move(session),
+                                     server_address);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,179 @@
+#include "runtime/linux/uring_disk_file.h"
+
+#include <liburing.h>
+
+#include <deque>
+#include <variant>
+
+#include "runtime/linux/files.h"
+
+namespace pairstore {
+namespace {
+
+constexpr unsigned kQueueDepth = 128;
+
+enum class OperationType : uint8_t { kRead, kWrite, kDurableWrite, kSync };
+
+struct Operation {
+  OperationType type{};
+  uint64_t offset = 0;
+  size_t length = 0;
+  BufferPool::Buffer buffer;
+  Callback<Result<ByteSpan>> on_read;  // For kRead.
+  Callback<Status> on_status;          // For the other types.
+  int result = 0;                      // A byte count or a negated errno value.
+};
+
+void prepare_entry(io_uring_sqe* entry, int descriptor, const Operation& operation) {
+  if (operation.type == OperationType::kSync) {
+    io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC);
+    return;
+  }
+  io_uring_prep_rw(operation.type == OperationType::kRead ? IORING_OP_READ : IORING_OP_WRITE, entry,
+                   descriptor, operation.buffer.get(), operation.length, operation.offset);
+  if (operation.type == OperationType::kDurableWrite) entry->rw_flags = RWF_DSYNC;
+}
+
+Status check_result(const Operation& operation, const std::string& path) {
+  if (std::cmp_equal(operation.result, operation.length)) return {};
+  const std::string cause = operation.result < 0
+                                ? describe_errno(-operation.result)
+                                : fmt::format("only {} bytes were transferred", operation.result);
+  if (operation.type == OperationType::kSync) {
+    return make_error(ErrorCode::kIoError, "cannot sync {}: {}", path, cause);
+  }
+  return make_error(ErrorCode::kIoError, "cannot {} {} bytes at offset {} of {}: {}",
+                    operation.type == OperationType::kRead ? "read" : "write", operation.length,
+                    operation.offset, path, cause);
+}
+
+void run_callback(Operation& operation, Status status) {
+  if (operation.type != OperationType::kRead) {
+    operation.on_status(std::move(status));
+  } else if (status) {
+    operation.on_read(ByteSpan(operation.buffer.get(), operation.length));
+  } else {
+    operation.on_read(forward_error(status));
+  }
+}
+
+class UringDiskFile final : public DiskFile, private EventSource {
+ public:
+  UringDiskFile(EventLoop& loop, LockedFile file, const io_uring& ring)
+      : EventSource(loop),
+        buffer_pool_(loop.get_disk_buffer_pool()),
+        file_(std::move(file)),
+        ring_(ring) {}
+
+  ~UringDiskFile() override {
+    stop_watching();
+    while (ring_operation_count_ > 0) {  // The kernel still uses their buffers.
+      io_uring_submit_and_wait(&ring_, 1);
+      take_completed_operations();
+    }
+    io_uring_queue_exit(&ring_);
+  }
+
+  Status watch_completions() { return start_watching(ring_.ring_fd, EPOLLIN); }
+
+  [[nodiscard]] uint64_t get_size() const override { return file_.size_bytes; }
+
+  void read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete) override {
+    queue_operation(OperationType::kRead, offset, length).on_read = std::move(on_complete);
+  }
+
+  void write(uint64_t offset, ByteSpan data, Durability durability,
+             Callback<Status> on_complete) override {
+    const auto type =
+        durability == Durability::kDurable ? OperationType::kDurableWrite : OperationType::kWrite;
+    Operation& operation = queue_operation(type, offset, data.size());
+    std::copy_n(data.data(), data.size(), operation.buffer.get());
+    operation.on_status = std::move(on_complete);
+  }
+
+  void sync(Callback<Status> on_complete) override {
+    queue_operation(OperationType::kSync, 0, 0).on_status = std::move(on_complete);
+  }
+
+  void allocate_space() override { fill_holes(file_); }
+
+ private:
+  Operation& queue_operation(OperationType type, uint64_t offset, size_t length) {
+    PAIRSTORE_CHECK(offset % kBlockSize == 0 && length % kBlockSize == 0);
+    PAIRSTORE_CHECK(offset <= get_size() && length <= get_size() - offset);
+    schedule_flush();
+    return *queued_operations_.emplace_back(std::make_unique<Operation>(
+        Operation{type, offset, length, buffer_pool_.acquire_buffer(length)}));
+  }
+
+  void flush_output() override {
+    for (; !queued_operations_.empty() && ring_operation_count_ < kQueueDepth;
+         ++ring_operation_count_) {
+      io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+      PAIRSTORE_CHECK(entry != nullptr);
+      if (file_status_) {
+        prepare_entry(entry, file_.descriptor.get(), *queued_operations_.front());
+      } else {
+        io_uring_prep_nop(entry);
+      }
+      io_uring_sqe_set_data(entry, queued_operations_.front().release());
+      queued_operations_.pop_front();
+    }
+    io_uring_submit(&ring_);
+    // The kernel takes only some of the entries when it is short of memory.
+    if (io_uring_sq_ready(&ring_) > 0) schedule_flush();
+  }
+
+  void handle_events(uint32_t /*epoll_events*/) override {
+    const auto operations = take_completed_operations();
+    if (!queued_operations_.empty()) schedule_flush();
+    if (file_status_) file_status_ = check_file_intact(file_);
+    const std::weak_ptr lifetime = lifetime_;
+    for (const auto& operation : operations) {
+      if (lifetime.expired()) return;
+      run_callback(*operation, file_status_ ? check_result(*operation, file_.path) : file_status_);
+    }
+  }
+
+  std::vector<std::unique_ptr<Operation>> take_completed_operations() {
+    std::array<io_uring_cqe*, kQueueDepth> entries{};
+    const unsigned count = io_uring_peek_batch_cqe(&ring_, entries.data(), entries.size());
+    std::vector<std::unique_ptr<Operation>> operations;
+    operations.reserve(count);
+    for (const io_uring_cqe* entry : std::span(entries).first(count)) {
+      operations.emplace_back(static_cast<Operation*>(io_uring_cqe_get_data(entry)));
+      operations.back()->result = entry->res;
+    }
+    io_uring_cq_advance(&ring_, count);
+    ring_operation_count_ -= count;
+    return operations;
+  }
+
+  BufferPool& buffer_pool_;
+  LockedFile file_;
+  Status file_status_;  // An error from the time the file is found removed or truncated.
+  io_uring ring_;       // Each entry owns the Operation in its user data.
+  unsigned ring_operation_count_ = 0;
+  std::deque<std::unique_ptr<Operation>> queued_operations_;
+  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
+};
+
+}  // namespace
+
+Result<std::unique_ptr<DiskFile>> open_uring_disk_file(EventLoop& loop, const std::string& path,
+                                                       uint64_t size_if_created) {
+  auto file = open_locked_file(path, size_if_created);
+  if (!file) return forward_error(file);
+  io_uring ring{};
+  if (const int result = io_uring_queue_init(kQueueDepth, &ring, 0); result < 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot create an io_uring for {}: {}; check the sysctl "
+                      "kernel.io_uring_disabled, the seccomp profile and `ulimit -l`",
+                      path, describe_errno(-result));
+  }
+  auto disk_file = std::make_unique<UringDiskFile>(loop, std::move(*file), ring);
+  if (auto status = disk_file->watch_completions(); !status) return forward_error(status);
+  return disk_file;
+}
+
+}  // namespace pairstore

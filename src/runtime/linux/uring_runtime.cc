@@ -1,0 +1,182 @@
+#include "runtime/linux/uring_runtime.h"
+
+#include <absl/strings/numbers.h>
+#include <sys/prctl.h>
+
+#include <fstream>
+
+#include "runtime/linux/files.h"
+#include "runtime/linux/socket_listener.h"
+#include "runtime/linux/socket_stream.h"
+#include "runtime/linux/tls_stream.h"
+#include "runtime/linux/uring_disk_file.h"
+#include "runtime/linux/worker_thread.h"
+#include "runtime/tls/tls_contexts.h"
+
+namespace pairstore {
+namespace {
+
+constexpr Duration kProgressInterval = std::chrono::milliseconds(25);
+// Keeps the counters' cache lines from moving between cores in every iteration.
+constexpr Duration kMinProgressInterval = std::chrono::milliseconds(1);
+constexpr Duration kMaxIdleWait = std::chrono::hours(1);
+
+// Returns the first 64 bits of the kernel's random boot UUID.
+Result<uint64_t> read_boot_id() {
+  constexpr const char* kPath = "/proc/sys/kernel/random/boot_id";
+  std::string uuid;
+  std::ifstream(kPath) >> uuid;
+  std::erase(uuid, '-');
+  uint64_t boot_id = 0;
+  if (!absl::SimpleHexAtoi(uuid.substr(0, 2 * sizeof(boot_id)), &boot_id)) {
+    return make_error(ErrorCode::kIoError, "cannot read {}; check that /proc is mounted", kPath);
+  }
+  return boot_id;
+}
+
+class LinuxRuntime final : public UringRuntime {
+ public:
+  LinuxRuntime(FileDescriptor epoll, FileDescriptor wake_event, uint64_t boot_id)
+      : callback_queue_(std::make_shared<CallbackQueue>(std::move(wake_event))),
+        loop_(std::move(epoll), *callback_queue_),
+        wakeup_source_(loop_, *callback_queue_),
+        resolver_(callback_queue_),
+        boot_id_(boot_id) {}
+
+  Status watch_callback_queue() { return wakeup_source_.watch_queue(); }
+
+  void run() override {
+    prctl(PR_SET_TIMERSLACK, 1UL);  // By default the kernel delays this thread's timers by 50 us.
+    run_until([this] { return is_stop_requested_.load(); });
+    is_stop_requested_ = false;
+    run_iteration(Duration::zero());  // For callbacks that were posted just before stop().
+  }
+
+  void run_until(const std::function<bool()>& is_done) override {
+    while (!is_done())
+      run_iteration(progress_counter_ != nullptr ? kProgressInterval : kMaxIdleWait);
+  }
+
+  void stop() override {
+    is_stop_requested_ = true;
+    callback_queue_->wake_loop();
+  }
+
+  void post(Callback<> callback) override { callback_queue_->post_callback(std::move(callback)); }
+  void set_progress_counter(std::atomic<uint64_t>* counter) override {
+    progress_counter_ = counter;
+  }
+
+  [[nodiscard]] Duration get_busy_time() const override { return loop_.get_busy_time(); }
+  [[nodiscard]] TimePoint get_time() const override { return loop_.get_time(); }
+  [[nodiscard]] TimePoint get_wake_time() const override { return loop_.get_wake_time(); }
+  void request_polling() override { loop_.request_polling(); }
+
+  std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override {
+    return loop_.get_clock().create_timer(std::move(on_expiry));
+  }
+
+  std::unique_ptr<Stream> connect(const Address& address) override {
+    auto stream = connect_socket_stream(loop_, resolver_, address);
+    if (!address.tls) return stream;
+    return create_tls_stream(loop_, std::move(stream), create_client_session(*address.tls),
+                             address);
+  }
+
+  Result<std::unique_ptr<Listener>> listen(const Address& address,
+                                           Callback<std::unique_ptr<Stream>> on_accept) override {
+    if (!address.tls) return listen_on_socket(loop_, address, std::move(on_accept));
+    auto context = create_server_context(*address.tls);
+    if (!context) return forward_error(context);
+    auto accept_with_tls = [this, address, context = std::move(*context),
+                            on_accept =
+                                std::move(on_accept)](std::unique_ptr<Stream> stream) mutable {
+      on_accept(
+          create_tls_stream(loop_, std::move(stream), create_server_session(*context), address));
+    };
+    return listen_on_socket(loop_, address, std::move(accept_with_tls));
+  }
+
+  Result<std::unique_ptr<Stream>> adopt_stream(DetachedStream detached) override {
+    return adopt_detached_stream(loop_, std::move(detached));
+  }
+
+  Result<std::unique_ptr<DiskFile>> open_disk_file(const std::string& path,
+                                                   uint64_t size_if_created) override {
+    return open_uring_disk_file(loop_, path, size_if_created);
+  }
+
+  Result<std::unique_ptr<MappedRegion>> map_file(const std::string& path, uint64_t offset,
+                                                 size_t length) override {
+    return map_file_range(path, offset, length);
+  }
+
+  uint64_t generate_random() override {
+    uint64_t value = 0;
+    PAIRSTORE_CHECK(getentropy(&value, sizeof(value)) == 0);
+    return value;
+  }
+
+  [[nodiscard]] uint64_t get_boot_id() const override { return boot_id_; }
+
+  Result<std::unique_ptr<WorkerLoop>> start_worker() override {
+    auto worker = create();
+    if (!worker) return forward_error(worker);
+    (*worker)->set_progress_counter(&worker_progress_.emplace());
+    return start_worker_thread(*this, std::move(*worker));
+  }
+
+ private:
+  class WakeupSource final : private EventSource {
+   public:
+    WakeupSource(EventLoop& loop, CallbackQueue& queue) : EventSource(loop), queue_(queue) {}
+    Status watch_queue() { return start_watching(queue_.get_descriptor(), EPOLLIN); }
+
+   private:
+    void handle_events(uint32_t /*epoll_events*/) override { queue_.clear_wakeups(); }
+
+    CallbackQueue& queue_;
+  };
+
+  void run_iteration(Duration max_wait) {
+    loop_.run_iteration(max_wait);
+    if (progress_counter_ != nullptr && get_wake_time() >= next_progress_time_) report_progress();
+  }
+
+  void report_progress() {
+    next_progress_time_ = get_wake_time() + kMinProgressInterval;
+    if (worker_progress_) {
+      const uint64_t progress = worker_progress_->load(std::memory_order_relaxed);
+      if (std::exchange(seen_worker_progress_, progress) == progress) return;
+    }
+    progress_counter_->fetch_add(1, std::memory_order_relaxed);
+  }
+
+  std::shared_ptr<CallbackQueue> callback_queue_;  // Shared with the resolver's threads.
+  EventLoop loop_;
+  WakeupSource wakeup_source_;
+  Resolver resolver_;
+  uint64_t boot_id_;
+  std::atomic<bool> is_stop_requested_ = false;
+  std::atomic<uint64_t>* progress_counter_ = nullptr;
+  TimePoint next_progress_time_;
+  uint64_t seen_worker_progress_ = 0;
+  std::optional<std::atomic<uint64_t>> worker_progress_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<UringRuntime>> UringRuntime::create() {
+  FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  FileDescriptor wake_event(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (!epoll.is_open() || !wake_event.is_open()) {
+    return make_error(ErrorCode::kIoError, "cannot create an event loop: {}", describe_errno());
+  }
+  const auto boot_id = read_boot_id();
+  if (!boot_id) return forward_error(boot_id);
+  auto runtime = std::make_unique<LinuxRuntime>(std::move(epoll), std::move(wake_event), *boot_id);
+  if (auto status = runtime->watch_callback_queue(); !status) return forward_error(status);
+  return runtime;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <tuple>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/types.h"
+
+namespace pairstore {
+
+// How long before its expiry a certificate is due for renewal.
+inline constexpr std::chrono::days kCertificateRenewalPeriod(90);
+inline constexpr std::string_view kCertificateAdvice =
+    "run `pairstore certificates create` and copy the files to the node";
+
+struct TlsOptions {
+  std::string node_name;      // That the server's certificate must have.
+  std::string authority_pem;  // The certificates that may have signed it.
+  // Only for the server.
+  std::string certificate_path;
+  std::string key_path;
+};
+
+// A TCP endpoint, or a Unix socket whose path is host if port is 0.
+struct Address {
+  std::string host;
+  uint16_t port = 0;
+  std::shared_ptr<const TlsOptions> tls;  // Null for plaintext. Not compared.
+
+  [[nodiscard]] std::string to_string() const {
+    if (port == 0) return host;
+    return host.contains(':') ? fmt::format("[{}]:{}", host, port)
+                              : fmt::format("{}:{}", host, port);
+  }
+  auto operator<=>(const Address& other) const {
+    return std::tie(host, port) <=> std::tie(other.host, other.port);
+  }
+  bool operator==(const Address& other) const { return std::is_eq(*this <=> other); }
+};
+
+// Called from the event loop only, never from inside a Stream method. Each method may destroy the
+// Stream.
+class StreamHandler {
+ public:
+  virtual ~StreamHandler() = default;
+
+  // data is all received bytes that have not been consumed, valid until the call returns. Returns
+  // how many it consumed. The rest is presented again when more arrives or reading is resumed.
+  virtual size_t handle_data(ByteSpan data) = 0;
+  // get_queued_bytes() has dropped to zero.
+  virtual void handle_drain() {}
+  // The connection attempt failed or the connection ended. No call follows.
+  virtual void handle_close(const Error& error) = 0;
+};
+
+// An ordered byte stream. Destroying it closes it, after one non-blocking attempt to send the
+// queued bytes.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Must be called before control returns to the event loop.
+  virtual void set_handler(StreamHandler& handler) = 0;
+  // Sends the concatenation of parts, which need not outlive the call. Never blocks or fails: the
+  // caller bounds the queue through get_queued_bytes().
+  virtual void send(std::span<const ByteSpan> parts) = 0;
+  [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
+  virtual void set_reading_paused(bool is_paused) = 0;
+  // The IP address of the other end, or an empty string if it is unknown.
+  [[nodiscard]] virtual std::string get_peer_host() const { return {}; }
+};
+
+// Destroying a Listener stops accepting.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Returns at once. Bytes sent before the connection is established are queued.
+  virtual std::unique_ptr<Stream> connect(const Address& address) = 0;
+  virtual Result<std::unique_ptr<Listener>> listen(const Address& address,
+                                                   Callback<std::unique_ptr<Stream>> on_accept) = 0;
+};
+
+}  // namespace pairstore

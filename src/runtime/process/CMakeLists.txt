@@ -1,0 +1,1 @@
+pairstore_add_library(runtime_process pairstore_runtime_linux)

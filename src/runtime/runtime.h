@@ -1,0 +1,22 @@
+#pragma once
+
+#include "runtime/clock.h"
+#include "runtime/file_system.h"
+#include "runtime/network.h"
+#include "runtime/worker_loop.h"
+
+namespace pairstore {
+
+// One event loop, and all that protocol code may use of the machine. Linux and the deterministic
+// simulator each implement it. Not thread-safe. It outlives every object that it creates.
+class Runtime : public Clock, public Network, public FileSystem {
+ public:
+  // Cryptographically secure on Linux, seeded in the simulator.
+  virtual uint64_t generate_random() = 0;
+  // Changes whenever the machine may have lost its page cache.
+  [[nodiscard]] virtual uint64_t get_boot_id() const = 0;
+  // At most one worker exists at a time.
+  virtual Result<std::unique_ptr<WorkerLoop>> start_worker() = 0;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "runtime/network.h"
+#include "runtime/tls/openssl_handle.h"
+
+namespace pairstore {
+
+// These two also restrict context to TLS 1.3. The first loads the node's certificate and key, and
+// the second makes a handshake fail unless the peer presents that node's certificate.
+Status present_certificate(SSL_CTX& context, const TlsOptions& options);
+void require_certificate(SSL_CTX& context, const TlsOptions& options);
+
+Result<OpenSslHandle<SSL_CTX>> create_server_context(const TlsOptions& options);
+OpenSslHandle<SSL> create_server_session(SSL_CTX& context);
+// Thread-safe.
+OpenSslHandle<SSL> create_client_session(const TlsOptions& options);
+
+// Describes the failure of the last call on session.
+std::string describe_tls_failure(const SSL& session);
+
+}  // namespace pairstore

@@ -1,1 +1,0 @@
-pairstore_add_library(segment_log pairstore_stripes)

@@ -1,0 +1,1 @@
+pairstore_add_library(shelf_client pairstore_shelf)

@@ -1,0 +1,186 @@
+#include "shelf/client/shelf_client.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/test_hooks.h"
+#include "protocol/endpoints.h"
+
+namespace pairstore {
+namespace {
+
+// Positive, so that a caller that retries at once cannot monopolize the event loop.
+constexpr Duration kFailureDelay = std::chrono::microseconds(100);
+
+}  // namespace
+
+ShelfClient::ShelfClient(Runtime& runtime, const PoolLocator& pool, size_t shelf_index,
+                         std::optional<Logger> logger)
+    : runtime_(runtime),
+      settings_(pool.get_settings().detection),
+      shelf_index_(shelf_index),
+      endpoint_(get_shelf_endpoint(pool, shelf_index)),
+      logger_(std::move(logger)),
+      failure_timer_(runtime.create_timer([this] { complete_failed_requests(); })),
+      tick_timer_(runtime, settings_.heartbeat_interval, [this] { handle_tick(); }) {
+  connect();
+}
+
+void ShelfClient::send_request(ShelfRequest request, std::span<const ByteSpan> payload,
+                               ShelfCallback on_complete) {
+  Channel& channel = channels_[select_channel(request)];
+  if (!channel.connection) {
+    fail_request(request.epoch, std::move(on_complete));
+    return;
+  }
+  highest_epoch_ = std::max(highest_epoch_, request.epoch);
+  send_on_channel(channel, request, payload, std::move(on_complete));
+}
+
+void ShelfClient::fail_request(Epoch epoch, ShelfCallback on_complete) {
+  failed_requests_.push_back({.epoch = epoch, .on_complete = std::move(on_complete)});
+  if (!failure_timer_->is_pending()) failure_timer_->start(kFailureDelay);
+}
+
+void ShelfClient::disconnect(const Error& error) {
+  if (logger_ && std::exchange(logged_error_, error.message) != error.message) {
+    logger_->log_warning("{} is unavailable: {}", get_name(), error.message);
+  }
+  last_error_ = error;
+  for (Channel& channel : channels_) {
+    for (auto& [request_id, request] : channel.pending_requests) {
+      fail_request(request.epoch, std::move(request.on_complete));
+    }
+    channel = Channel();
+  }
+  is_connected_ = false;
+  if (observer_ != nullptr) observer_->handle_disconnect(shelf_index_, error);
+}
+
+void ShelfClient::remove_observer() {
+  observer_ = nullptr;
+  for (Channel& channel : channels_) {
+    for (auto& [request_id, request] : channel.pending_requests) {
+      if (request.epoch != 0) request.on_complete = nullptr;
+    }
+  }
+  std::erase_if(failed_requests_, [](const PendingRequest& request) { return request.epoch != 0; });
+}
+
+ShelfClient::ChannelIndex ShelfClient::select_channel(const ShelfRequest& request) {
+  const bool is_data_read =
+      request.disk_index >= kFirstDataDiskIndex && request.opcode == ShelfOpcode::kRead;
+  return request.disk_index == kMailboxDiskIndex || is_data_read ? kControl : kBulk;
+}
+
+void ShelfClient::connect() {
+  if (channels_[kControl].connection) return;
+  for (Channel& channel : channels_) {
+    channel.connection = open_connection(runtime_, runtime_, endpoint_, Service::kShelf);
+    channel.connection->set_callbacks({
+        .on_frame = [this, &channel](FrameType type,
+                                     ByteSpan body) { handle_frame(channel, type, body); },
+        .on_close = [this](const Error& error) { disconnect(error); },
+    });
+  }
+  send_on_channel(channels_[kControl], {.opcode = ShelfOpcode::kKeepalive}, {},
+                  [this](const Result<ByteSpan>& result) {
+                    if (result) finish_connecting();
+                  });
+}
+
+void ShelfClient::send_on_channel(Channel& channel, ShelfRequest request,
+                                  std::span<const ByteSpan> payload, ShelfCallback on_complete) {
+  if (channel.pending_requests.empty()) channel.oldest_request_silence.record_activity();
+  request.request_id = ++last_request_id_;
+  channel.pending_requests.try_emplace(
+      channel.pending_requests.end(), request.request_id,
+      PendingRequest{.epoch = request.epoch, .on_complete = std::move(on_complete)});
+  absl::InlinedVector<ByteSpan, 4> parts{view_struct_bytes(request)};
+  parts.insert(parts.end(), payload.begin(), payload.end());
+  channel.connection->send_frame_parts(FrameType::kShelfRequest, parts);
+}
+
+void ShelfClient::handle_frame(Channel& channel, FrameType type, ByteSpan body) {
+  const auto reply = consume_struct<ShelfReply>(body);
+  if (type != FrameType::kShelfReply || !reply ||
+      !channel.pending_requests.contains(reply->request_id)) {
+    disconnect({.code = ErrorCode::kProtocolError, .message = "malformed shelf reply"});
+    return;
+  }
+  highest_epoch_ = std::max(highest_epoch_, reply->reserved_epoch);
+  const auto entry = channel.pending_requests.find(reply->request_id);
+  if (entry == channel.pending_requests.begin()) channel.oldest_request_silence.record_activity();
+  ShelfCallback on_complete = std::move(entry->second.on_complete);
+  channel.pending_requests.erase(entry);
+  if (!on_complete) return;
+  if (reply->status == ErrorCode::kOk) {
+    on_complete(body);
+    return;
+  }
+
+  const Error error{.code = reply->status, .message = std::string(view_as_text(body))};
+  if (error.code == ErrorCode::kReservationConflict && observer_ != nullptr) {
+    observer_->handle_reservation_conflict(error);
+  } else if (error.code == ErrorCode::kSessionExpired) {
+    disconnect(error);
+  }
+  on_complete(std::unexpected(error));
+}
+
+void ShelfClient::handle_tick() {
+  if (!channels_[kControl].connection) {
+    connect();
+    return;
+  }
+  for (Channel& channel : channels_) {
+    SilenceDetector& silence = channel.oldest_request_silence;
+    silence.add_tick(settings_.heartbeat_interval);
+    if (channel.pending_requests.empty()) {
+      if (silence.has_exceeded(settings_.shelf_timeout / 2)) {
+        send_on_channel(channel, {.opcode = ShelfOpcode::kKeepalive}, {}, nullptr);
+      }
+    } else if (silence.has_exceeded(settings_.shelf_timeout)) {
+      record_probe("shelf_client.timeout");
+      disconnect(make_error(ErrorCode::kTimeout, "no reply within detection.shelf_timeout ({} ms)",
+                            to_milliseconds(settings_.shelf_timeout))
+                     .error());
+      return;
+    }
+  }
+}
+
+void ShelfClient::finish_connecting() {
+  if (logger_ && !std::exchange(logged_error_, {}).empty()) {
+    logger_->log_info("{} is available again", get_name());
+  }
+  is_connected_ = true;
+  if (observer_ != nullptr) observer_->handle_connect(shelf_index_);
+}
+
+void ShelfClient::complete_failed_requests() {
+  for (size_t count = failed_requests_.size(); count > 0 && !failed_requests_.empty(); --count) {
+    ShelfCallback on_complete = std::move(failed_requests_.front().on_complete);
+    failed_requests_.pop_front();
+    if (on_complete)
+      on_complete(make_error(ErrorCode::kUnavailable, "{} is unavailable", get_name()));
+  }
+}
+
+Epoch get_next_epoch(const ShelfClients& shelves) {
+  Epoch highest_epoch = 0;
+  for (const auto& shelf : shelves) {
+    highest_epoch = std::max(highest_epoch, shelf->get_highest_epoch());
+  }
+  return highest_epoch + 1;
+}
+
+ShelfClients connect_to_shelves(Runtime& runtime, const PoolLocator& pool,
+                                const std::optional<Logger>& logger) {
+  ShelfClients shelves;
+  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    shelves[shelf_index] = std::make_unique<ShelfClient>(runtime, pool, shelf_index, logger);
+  }
+  return shelves;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "shelf/client/shelf_sessions.h"
+
+namespace pairstore {
+
+// One epoch's reservation of a pool's disks. Reserves each shelf whenever it connects.
+class ShelfReservation final : public ShelfSessions {
+ public:
+  struct Callbacks {
+    // A shelf has been reserved, or is reserved no longer.
+    Callback<size_t /*shelf_index*/> on_shelf_change;
+    // Another epoch has been reserved. Every later request fails.
+    Callback<const Error&> on_conflict;
+  };
+
+  ShelfReservation(ShelfClients& shelves, proto::Reservation reservation, Callbacks callbacks);
+
+  // These two return the members of the shelf's session.
+  [[nodiscard]] const std::optional<proto::ShelfState>& get_shelf_state(size_t shelf_index) const {
+    return get_session(shelf_index).state;
+  }
+  [[nodiscard]] bool is_voting(size_t shelf_index) const {
+    return get_session(shelf_index).is_voting;
+  }
+  // Returns 0 unless the shelf is reserved and its log disk works.
+  [[nodiscard]] uint64_t get_log_disk_id(size_t shelf_index) const;
+  [[nodiscard]] bool has_voting_majority() const;
+  // Lasts until the shelf disconnects. Requires that it is reserved.
+  void grant_vote(size_t shelf_index);
+  // Reserves the shelf again, unless the session with session_token has ended already.
+  void end_session(size_t shelf_index, uint64_t session_token, const Error& cause);
+
+ private:
+  void handle_connect(size_t shelf_index) override;
+  void handle_disconnect(size_t shelf_index, const Error& cause) override;
+  void handle_reserve_reply(size_t shelf_index, const Result<ByteSpan>& reply);
+
+  proto::Reservation reservation_;
+  Callback<size_t> on_shelf_change_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "config/cluster_config.h"
+#include "protocol/shelf_protocol.h"
+#include "shelf/server/shelf_disk.h"
+
+namespace pairstore {
+
+inline constexpr SlotPair::Magic kMailboxMagic{'P', 'S', 'T', 'M', 'L', 'B', 'O', 'X'};
+inline constexpr uint64_t kMailboxSlotSize = kMaxMailboxRecordSize + kBlockSize;
+inline constexpr uint64_t kMailboxDiskSize = 2 * kMailboxSlotSize;
+
+// One pool's disks in one shelf, with their reservation and the mailbox record. At most one of the
+// methods that return a Task may be running.
+class DiskSet {
+ public:
+  explicit DiskSet(Runtime& runtime);
+
+  // Fails if another process holds a disk file, or if no disk file can be opened.
+  Status open_disks(const PoolLocator& pool, size_t shelf_index);
+
+  // Loads what is not loaded yet and undoes a failed write to the mailbox disk. On success the
+  // reservation and the record in memory are the durable ones, which the next three methods
+  // require.
+  Task<Status> recover_state();
+  // Without the session token.
+  [[nodiscard]] proto::ShelfState get_state() const;
+  // Implements ShelfOpcode::kReserve.
+  Task<Result<proto::ShelfState>> reserve_disks(proto::Reservation reservation);
+  Task<Status> write_mailbox(std::string record);
+
+  // Implements ShelfOpcode::kInstallDisk.
+  Task<Result<proto::ShelfState>> install_disk(uint32_t disk_index);
+  // Writes the label of each disk that the last reservation reported as failed. If one works again,
+  // invalidates the session token, so that the owner reserves again and learns of it.
+  Task<> retry_failed_disks();
+
+  // The fence. Call it immediately before request's I/O starts.
+  [[nodiscard]] Status check_session(const ShelfRequest& request) const;
+  Status record_heartbeat();
+  // An error if any disk is stalled.
+  [[nodiscard]] Status check_progress() const;
+  // Returns the log disk or a data disk, if it is working.
+  Result<ShelfDisk*> find_disk(size_t disk_index);
+
+  [[nodiscard]] Epoch get_reserved_epoch() const { return reservation_.epoch(); }
+
+ private:
+  [[nodiscard]] ShelfDisk& get_mailbox_disk() const { return *disks_[kMailboxDiskIndex]; }
+  [[nodiscard]] Status get_mailbox_status() const;
+  [[nodiscard]] Status check_new_reservation(const proto::Reservation& reservation) const;
+  [[nodiscard]] std::unexpected<Error> make_conflict_error(Epoch requested_epoch) const;
+  Task<> load_labels();
+  Task<Status> load_record();
+
+  Runtime& runtime_;
+  PoolLocator pool_;
+  size_t shelf_index_ = 0;
+  std::vector<std::unique_ptr<ShelfDisk>> disks_;
+  proto::Reservation reservation_;
+  std::optional<uint64_t> session_token_;    // Empty until a reserve has completed.
+  std::vector<size_t> failed_disk_indexes_;  // As reported with session_token_.
+  uint64_t heartbeat_count_ = 0;
+  SlotPair record_slots_;
+  std::optional<std::string> record_;  // Empty until it is loaded.
+  Status record_status_;               // Of the last load or write of the record.
+};
+
+}  // namespace pairstore

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/condition.h"
+#include "runtime/file_system.h"
+
+namespace pairstore {
+
+// Adds to a DiskFile what fencing needs: it tracks outstanding I/O, and makes failures sticky, so
+// that no sync succeeds after a failed write or sync until clear_write_failure().
+class MonitoredDiskFile final : public DiskFile {
+ public:
+  MonitoredDiskFile(Clock& clock, std::unique_ptr<DiskFile> file)
+      : clock_(clock), idle_condition_(clock), file_(std::move(file)) {}
+
+  [[nodiscard]] uint64_t get_size() const override { return file_->get_size(); }
+  void read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete) override;
+  void write(uint64_t offset, ByteSpan data, Durability durability,
+             Callback<Status> on_complete) override;
+  void sync(Callback<Status> on_complete) override;
+
+  void clear_write_failure() { write_status_ = {}; }
+  Task<bool> wait_until_idle();
+  // How long I/O has been outstanding without a completion.
+  [[nodiscard]] Duration get_stall_time() const;
+
+ private:
+  void record_start();
+  void record_completion();
+  void start_sync();
+
+  Clock& clock_;
+  Condition idle_condition_;
+  std::unique_ptr<DiskFile> file_;
+  size_t outstanding_count_ = 0;
+  TimePoint last_progress_time_;
+  Status write_status_;
+  bool is_sync_running_ = false;
+  std::vector<Callback<Status>> next_sync_callbacks_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,84 @@
+#include "shelf/server/shelf_connections.h"
+
+namespace pairstore {
+
+void ShelfConnections::add_connection(Service service, std::unique_ptr<Connection> connection) {
+  const uint64_t id = next_connection_id_++;
+  Entry& entry = entries_[id];
+  entry.connection = std::move(connection);
+  entry.connection->set_callbacks({
+      .on_frame = [this, id](FrameType type, ByteSpan body) { handle_frame(id, type, body); },
+      .on_close =
+          [this, id](const Error&) {
+            entries_.erase(id);
+            handler_.handle_disconnect(id);
+          },
+      .on_drain = [this, &entry] { update_backpressure(entry); },
+  });
+  update_backpressure(entry);
+  if (service != Service::kShelf) {
+    close_connection(
+        id, {ErrorCode::kProtocolError,
+             fmt::format("a shelf does not offer service {}", std::to_underlying(service))});
+  }
+}
+
+void ShelfConnections::start_reading() {
+  is_reading_ = true;
+  for (const auto& [id, entry] : entries_) update_backpressure(entry);
+}
+
+void ShelfConnections::handle_frame(uint64_t connection_id, FrameType type, ByteSpan body) {
+  ByteSpan payload = body;
+  const auto header = consume_struct<ShelfRequest>(payload);
+  if (type != FrameType::kShelfRequest || !header) {
+    close_connection(connection_id,
+                     {ErrorCode::kProtocolError,
+                      fmt::format("frame of type {} and {} bytes is not a shelf request",
+                                  std::to_underlying(type), body.size())});
+    return;
+  }
+  size_t reserved_bytes = payload.size();
+  if (header->opcode == ShelfOpcode::kRead) reserved_bytes += header->length;
+  if (header->opcode == ShelfOpcode::kInspect || header->opcode == ShelfOpcode::kReserve ||
+      header->opcode == ShelfOpcode::kInstallDisk) {
+    reserved_bytes += kMaxMailboxRecordSize;
+  }
+  Entry& entry = entries_.at(connection_id);
+  ++entry.outstanding_count;
+  entry.outstanding_bytes += reserved_bytes;
+  handler_.handle_request({*header, connection_id, reserved_bytes}, payload);
+  update_backpressure(entry);
+}
+
+void ShelfConnections::send_reply(const ReceivedShelfRequest& request, Epoch reserved_epoch,
+                                  const Result<ByteSpan>& result) {
+  const auto iterator = entries_.find(request.connection_id);
+  if (iterator == entries_.end()) return;
+  Entry& entry = iterator->second;
+  const ShelfReply reply{.request_id = request.request_id,
+                         .reserved_epoch = reserved_epoch,
+                         .status = result ? ErrorCode::kOk : result.error().code};
+  entry.connection->send_frame(
+      FrameType::kShelfReply,
+      {view_struct_bytes(reply), result ? *result : view_as_bytes(result.error().message)});
+  --entry.outstanding_count;
+  entry.outstanding_bytes -= request.reserved_bytes;
+  update_backpressure(entry);
+}
+
+size_t ShelfConnections::get_outstanding_count(uint64_t connection_id) const {
+  return entries_.at(connection_id).outstanding_count;
+}
+
+void ShelfConnections::close_connection(uint64_t connection_id, Error error) {
+  entries_.at(connection_id).connection->close_with_error(std::move(error));
+}
+
+void ShelfConnections::update_backpressure(const Entry& entry) const {
+  entry.connection->set_reading_paused(
+      !is_reading_ || entry.outstanding_count >= kMaxOutstandingRequestCount ||
+      entry.outstanding_bytes + entry.connection->get_queued_bytes() >= kMaxOutstandingBytes);
+}
+
+}  // namespace pairstore

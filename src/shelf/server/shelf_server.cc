@@ -1,0 +1,236 @@
+#include "shelf/server/shelf_server.h"
+
+#include "base/logger.h"
+#include "base/test_hooks.h"
+#include "protocol/endpoints.h"
+#include "runtime/periodic_timer.h"
+#include "shelf/server/disk_set.h"
+#include "shelf/server/write_throttle.h"
+
+namespace pairstore {
+namespace {
+
+Status check_range(const ShelfDiskConfig& disk, uint64_t offset, uint64_t length) {
+  if (offset % kBlockSize != 0 || length % kBlockSize != 0 || length == 0 ||
+      length > kMaxDiskTransferSize) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "offset {0} and length {1} must be multiples of {2}, with a length from {2} to {3}", offset,
+        length, kBlockSize, kMaxDiskTransferSize);
+  }
+  if (offset > disk.size_bytes || length > disk.size_bytes - offset) {
+    return make_error(ErrorCode::kOutOfRange, "{} bytes at offset {} exceed the {} bytes of {}",
+                      length, offset, disk.size_bytes, disk.path);
+  }
+  return {};
+}
+
+class PoolShelfServer final : public ShelfServer, private ShelfConnections::Handler {
+ public:
+  PoolShelfServer(Runtime& runtime, const Endpoint& endpoint)
+      : runtime_(runtime),
+        endpoint_(endpoint),
+        logger_(fmt::format("{}/{}", endpoint.node_name, endpoint.pool_name)),
+        disks_(runtime),
+        connections_(*this),
+        throttle_(runtime, std::bind_front(&PoolShelfServer::admit_io, this)),
+        control_condition_(runtime) {}
+
+  Status start_serving(const PoolLocator& pool, size_t shelf_index) {
+    if (auto status = disks_.open_disks(pool, shelf_index); !status) return status;
+    auto listener =
+        listen_for_connections(runtime_, runtime_, endpoint_,
+                               std::bind_front(&ShelfConnections::add_connection, &connections_));
+    if (!listener) return forward_error(listener);
+    listener_ = std::move(*listener);
+    disk_retry_timer_.emplace(runtime_, pool.get_settings().detection.shelf_timeout, [this] {
+      is_disk_retry_due_ = true;
+      control_condition_.notify_all();
+    });
+    control_task_ = serve_control_requests();
+    return {};
+  }
+
+  void set_data_write_limit(uint64_t bytes_per_second) override {
+    throttle_.set_limit(bytes_per_second);
+  }
+
+  [[nodiscard]] ShelfStatistics get_statistics() const override {
+    ShelfStatistics statistics = statistics_;
+    statistics.reserved_epoch = disks_.get_reserved_epoch();
+    statistics.failed_disk_count = std::ranges::count_if(
+        disks_.get_state().disks(), [](const auto& disk) { return !disk.failure().empty(); });
+    return statistics;
+  }
+
+ private:
+  void handle_request(const ReceivedShelfRequest& request, ByteSpan payload) override {
+    // Replies to later requests would hide from the controller that an earlier one is stalled.
+    if (connections_.get_outstanding_count(request.connection_id) > 1) {
+      if (auto status = disks_.check_progress(); !status) {
+        connections_.close_connection(request.connection_id, status.error());
+        return;
+      }
+    }
+    if (request.disk_index < kFirstDataDiskIndex || request.opcode == ShelfOpcode::kRead) {
+      runtime_.request_polling();
+    }
+    dispatch_request(request, payload);
+  }
+
+  void handle_disconnect(uint64_t connection_id) override {
+    erase_requests(control_queue_, connection_id);
+    throttle_.drop_writes(connection_id);
+  }
+
+  void dispatch_request(const ReceivedShelfRequest& request, ByteSpan payload) {
+    switch (request.opcode) {
+      case ShelfOpcode::kKeepalive:
+        send_status(request, {});
+        return;
+      case ShelfOpcode::kCheckReservation: {
+        const Status status = disks_.check_session(request);
+        send_status(request, status ? disks_.record_heartbeat() : status);
+        return;
+      }
+      case ShelfOpcode::kInspect:
+      case ShelfOpcode::kReserve:
+      case ShelfOpcode::kWriteMailbox:
+      case ShelfOpcode::kInstallDisk:
+        control_queue_.push_back({request, copy_bytes(payload)});
+        control_condition_.notify_all();
+        return;
+      case ShelfOpcode::kWrite:
+      case ShelfOpcode::kWriteDurable:
+        if (request.disk_index >= kFirstDataDiskIndex && disks_.check_session(request)) {
+          throttle_.add_write(request, payload);
+          return;
+        }
+        [[fallthrough]];
+      case ShelfOpcode::kRead:
+      case ShelfOpcode::kSync:
+        admit_io(request, payload);
+        return;
+    }
+    send_status(request, make_error(ErrorCode::kInvalidArgument, "opcode {} is unknown",
+                                    std::to_underlying(request.opcode)));
+  }
+
+  void admit_io(const ReceivedShelfRequest& request, ByteSpan payload) {
+    if (const Status status = start_io(request, payload); !status) send_status(request, status);
+  }
+
+  Status start_io(const ReceivedShelfRequest& request, ByteSpan payload) {
+    if (auto status = disks_.check_session(request); !status) return status;
+    const auto found_disk = disks_.find_disk(request.disk_index);
+    if (!found_disk) return forward_error(found_disk);
+    ShelfDisk& disk = **found_disk;
+    const auto on_status = std::bind_front(&PoolShelfServer::send_status, this, request);
+    if (request.opcode == ShelfOpcode::kSync) {
+      disk.sync(on_status);
+      return {};
+    }
+    const bool is_read = request.opcode == ShelfOpcode::kRead;
+    const size_t length = is_read ? request.length : payload.size();
+    if (auto status = check_range(disk.get_config(), request.offset, length); !status)
+      return status;
+    (is_read ? statistics_.read_bytes : statistics_.written_bytes) += length;
+    if (is_read) {
+      disk.read(request.offset, length,
+                std::bind_front(&PoolShelfServer::send_reply, this, request));
+    } else {
+      const bool is_durable = request.opcode == ShelfOpcode::kWriteDurable;
+      report_shelf_write(request.epoch);
+      disk.write(request.offset, payload, is_durable ? Durability::kDurable : Durability::kVolatile,
+                 on_status);
+    }
+    return {};
+  }
+
+  Task<> serve_control_requests() {
+    const Status load_status = co_await disks_.recover_state();
+    if (!load_status) logger_.log_error("mailbox is unavailable: {}", load_status.error().message);
+    connections_.start_reading();
+    while (true) {
+      while (control_queue_.empty() && !is_disk_retry_due_) co_await control_condition_.wait();
+      if (std::exchange(is_disk_retry_due_, false)) co_await disks_.retry_failed_disks();
+      if (control_queue_.empty()) continue;
+      const QueuedShelfRequest entry = std::move(control_queue_.front());
+      control_queue_.pop_front();
+      const auto state = co_await execute_control_request(entry.request, entry.payload);
+      if (state) {
+        send_reply(entry.request, view_as_bytes(state->SerializeAsString()));
+      } else {
+        send_reply(entry.request, forward_error(state));
+      }
+    }
+  }
+
+  // Returns an empty state, which encodes to no bytes, for kWriteMailbox.
+  Task<Result<proto::ShelfState>> execute_control_request(ShelfRequest request, ByteSpan payload) {
+    Status status = co_await disks_.recover_state();
+    if (!status) co_return forward_error(status);
+    if (request.opcode == ShelfOpcode::kInspect) co_return disks_.get_state();
+    if (request.opcode == ShelfOpcode::kReserve) co_return co_await reserve_disks(payload);
+    if (request.opcode == ShelfOpcode::kInstallDisk) {
+      co_return co_await disks_.install_disk(request.disk_index);
+    }
+    status = disks_.check_session(request);
+    if (!status) co_return forward_error(status);
+    report_shelf_write(request.epoch);
+    status = co_await disks_.write_mailbox(std::string(view_as_text(payload)));
+    if (!status) co_return forward_error(status);
+    co_return proto::ShelfState();
+  }
+
+  Task<Result<proto::ShelfState>> reserve_disks(ByteSpan payload) {
+    const auto reservation = parse_message<proto::Reservation>(payload);
+    if (!reservation) {
+      co_return make_error(ErrorCode::kInvalidArgument, "payload of {} bytes is not a reservation",
+                           payload.size());
+    }
+    auto state = co_await disks_.reserve_disks(*reservation);
+    if (state) {
+      report_granted_reservation(reservation->epoch());
+      logger_.log_info("reserved by {} under epoch {}", reservation->holder(),
+                       reservation->epoch());
+      throttle_.release_all_writes();  // They have an old token, and must not delay the new holder.
+    }
+    co_return state;
+  }
+
+  void send_reply(const ReceivedShelfRequest& request, const Result<ByteSpan>& result) {
+    ++statistics_.reply_count;
+    if (!result) ++statistics_.error_count;
+    connections_.send_reply(request, disks_.get_reserved_epoch(), result);
+  }
+
+  void send_status(const ReceivedShelfRequest& request, const Status& status) {
+    send_reply(request, status ? Result<ByteSpan>() : forward_error(status));
+  }
+
+  Runtime& runtime_;
+  Endpoint endpoint_;
+  Logger logger_;
+  ShelfStatistics statistics_;
+  DiskSet disks_;
+  ShelfConnections connections_;
+  WriteThrottle throttle_;
+  std::deque<QueuedShelfRequest> control_queue_;  // Bounded by the connections' limits.
+  Condition control_condition_;
+  std::optional<PeriodicTimer> disk_retry_timer_;
+  bool is_disk_retry_due_ = false;
+  Task<> control_task_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ShelfServer>> start_shelf_server(Runtime& runtime, const PoolLocator& pool,
+                                                        size_t shelf_index) {
+  auto server = std::make_unique<PoolShelfServer>(runtime, get_shelf_endpoint(pool, shelf_index));
+  if (auto status = server->start_serving(pool, shelf_index); !status) return forward_error(status);
+  return server;
+}
+
+}  // namespace pairstore

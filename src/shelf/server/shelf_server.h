@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+
+#include "config/cluster_config.h"
+#include "runtime/runtime.h"
+
+namespace pairstore {
+
+struct ShelfStatistics {
+  Epoch reserved_epoch = 0;
+  size_t failed_disk_count = 0;
+  // Since the server started.
+  uint64_t reply_count = 0;
+  uint64_t error_count = 0;
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;
+};
+
+// Serves shelf_protocol.h for the disks that one pool has in one shelf. Destroying it stops
+// serving.
+class ShelfServer {
+ public:
+  virtual ~ShelfServer() = default;
+
+  // Limits the total rate of writes to this server's data disks. 0 removes the limit.
+  virtual void set_data_write_limit(uint64_t bytes_per_second) = 0;
+  [[nodiscard]] virtual ShelfStatistics get_statistics() const = 0;
+};
+
+// Opens the disk files in the shelf's directory, which must exist, and listens. Labels are loaded
+// from the event loop, and requests wait for them. Fails if the address is taken or another process
+// holds a disk file. Any other problem with a disk marks only that disk as failed.
+Result<std::unique_ptr<ShelfServer>> start_shelf_server(Runtime& runtime, const PoolLocator& pool,
+                                                        size_t shelf_index);
+
+}  // namespace pairstore

@@ -1,1 +1,0 @@
-pairstore_add_library(shelf_client pairstore_protocol pairstore_store)

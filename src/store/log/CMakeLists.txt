@@ -1,0 +1,1 @@
+pairstore_add_library(store_log pairstore_store_map)

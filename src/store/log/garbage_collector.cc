@@ -1,0 +1,142 @@
+#include "store/log/garbage_collector.h"
+
+#include "base/test_hooks.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kMaxConcurrentMoves = 16;
+constexpr uint64_t kMaxRelocatedBlocks = 4096;
+// What a move counts against the limits besides its live blocks.
+constexpr uint64_t kMoveCostBlocks = 4;
+
+// Returns the share of a new segment's capacity that the first `offset` blocks of a victim are.
+uint64_t scale_to_new_segment(const SegmentLog& log, const SegmentUsage& usage, uint64_t offset) {
+  const uint64_t capacity = log.get_new_segment_capacity();
+  return offset >= usage.end_offset ? capacity : capacity * offset / usage.end_offset;
+}
+
+}  // namespace
+
+uint64_t estimate_free_blocks(const SegmentLog& log) {
+  uint64_t block_count = log.get_writable_blocks();
+  for (const auto& [segment_id, usage] : log.get_segments()) {
+    if (!log.is_collectable(segment_id)) continue;
+    block_count += scale_to_new_segment(
+        log, usage, usage.live_blocks == 0 ? usage.end_offset : usage.collected_offset);
+  }
+  return block_count;
+}
+
+Task<Status> GarbageCollector::collect_garbage() {
+  reclaimed_blocks_ = estimate_free_blocks(log_) - log_.get_writable_blocks();
+  const std::array purposes{Purpose::kFreeSpace, Purpose::kRelocation};
+  for (const Purpose purpose : purposes) {
+    moved_blocks_ = 0;
+    if (!should_continue(purpose)) continue;
+    const std::vector<SegmentId> victims = list_victims(purpose);
+    for (size_t index = 0; index < victims.size() && should_continue(purpose); ++index) {
+      record_probe(purpose == Purpose::kFreeSpace ? "store.segment_collected"
+                                                  : "store.segment_relocated");
+      co_await collect_segment(victims[index], purpose);
+    }
+    while (!moves_.empty()) co_await finish_oldest_move();
+  }
+  co_return status_;
+}
+
+std::vector<SegmentId> GarbageCollector::list_victims(Purpose purpose) const {
+  std::vector<std::pair<uint32_t, SegmentId>> candidates;
+  for (const auto& [segment_id, usage] : log_.get_segments()) {
+    if (usage.live_blocks == 0 || !log_.is_collectable(segment_id)) continue;
+    const bool is_eligible = purpose == Purpose::kFreeSpace
+                                 ? usage.live_blocks <= plan_.max_victim_live_blocks
+                                 : log_.get_array().get_segment_state(segment_id).needs_relocation;
+    if (!is_eligible || damaged_segment_ids_.contains(segment_id)) continue;
+    // A partly collected segment is finished first.
+    candidates.emplace_back(usage.collected_offset > 0 ? 0 : usage.live_blocks, segment_id);
+  }
+  std::ranges::sort(candidates);
+  std::vector<SegmentId> victims;
+  victims.reserve(candidates.size());
+  for (const auto& [cost, segment_id] : candidates) victims.push_back(segment_id);
+  return victims;
+}
+
+bool GarbageCollector::should_continue(Purpose purpose) const {
+  if (!status_ || is_out_of_space_) return false;
+  if (purpose == Purpose::kRelocation) return moved_blocks_ < kMaxRelocatedBlocks;
+  return moved_blocks_ < plan_.max_moved_blocks &&
+         log_.get_writable_blocks() + reclaimed_blocks_ <
+             plan_.target_free_blocks + get_pending_blocks(&Move::expected_live_blocks);
+}
+
+uint64_t GarbageCollector::get_pending_blocks(uint64_t Move::* move_size) const {
+  uint64_t block_count = writer_.estimate_flush_pages(plan_.page_count) + plan_.blob_blocks;
+  for (const Move& move : moves_) block_count += move.*move_size;
+  return block_count;
+}
+
+bool GarbageCollector::has_space_for(uint64_t block_count) const {
+  const uint64_t capacity = log_.get_new_segment_capacity();
+  // Two streams share these blocks, so their segment counts are rounded up separately.
+  return log_.get_array().get_free_segment_count() * capacity >=
+         ((get_pending_blocks(&Move::max_live_blocks) + block_count) * 17 / 16) + capacity;
+}
+
+Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) {
+  const SegmentUsage usage = log_.get_segments().at(segment_id);
+  // Every multiple of step starts a stripe, so the moves need not wait for each other's headers.
+  const uint32_t step = log_.get_array().get_segment_state(segment_id).max_stripe_blocks;
+  uint32_t offset = usage.collected_offset;
+  while (offset < usage.end_offset && should_continue(purpose) &&
+         !damaged_segment_ids_.contains(segment_id)) {
+    const uint32_t end_offset = std::min(offset + step, usage.end_offset);
+    const uint64_t block_count = end_offset - offset;
+    const uint64_t max_live_blocks = std::min<uint64_t>(block_count, usage.live_blocks);
+    if (moves_.size() == kMaxConcurrentMoves || !has_space_for(max_live_blocks)) {
+      is_out_of_space_ = moves_.empty();
+      if (!moves_.empty()) co_await finish_oldest_move();
+      continue;
+    }
+    reclaimed_blocks_ +=
+        scale_to_new_segment(log_, usage, end_offset) - scale_to_new_segment(log_, usage, offset);
+    moves_.push_back({segment_id, end_offset, max_live_blocks,
+                      block_count * usage.live_blocks / usage.end_offset,
+                      move_stripes(segment_id, offset, end_offset)});
+    offset = end_offset;
+  }
+}
+
+Task<Result<size_t>> GarbageCollector::move_stripes(SegmentId segment_id, uint32_t offset,
+                                                    uint32_t end_offset) {
+  std::vector<TaggedBlock> blocks;
+  while (offset < end_offset) {
+    const Result<StripeSummary> summary =
+        co_await log_.get_array().read_stripe_summary(segment_id, offset);
+    if (!summary) {
+      record_probe("store.segment_damaged");
+      damaged_segment_ids_.insert(segment_id);
+      logger_.log_error("segment {} stays allocated until all its blocks are overwritten: {}",
+                        segment_id, summary.error().message);
+      co_return 0;
+    }
+    blocks.insert(blocks.end(), summary->blocks.begin(), summary->blocks.end());
+    offset = summary->next_offset;
+  }
+  co_return co_await writer_.relocate_blocks(std::move(blocks));
+}
+
+Task<> GarbageCollector::finish_oldest_move() {
+  const Move& move = moves_.front();
+  const Result<size_t> live_count = co_await move.task;
+  if (!live_count) {
+    status_ = forward_error(live_count);
+  } else if (!damaged_segment_ids_.contains(move.segment_id)) {
+    moved_blocks_ += *live_count + kMoveCostBlocks;
+    log_.set_collected_offset(move.segment_id, move.end_offset);
+  }
+  moves_.pop_front();
+}
+
+}  // namespace pairstore

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "store/log/space_policy.h"
+#include "store/map/block_map_writer.h"
+
+namespace pairstore {
+
+// Returns the writable blocks, plus the part of each segment that holds nothing to move.
+uint64_t estimate_free_blocks(const SegmentLog& log);
+
+// One transaction's garbage collection. It works stripe by stripe and counts a partly collected
+// segment as partly free, so its work is proportional to the writes, whatever the segment size.
+class GarbageCollector {
+ public:
+  // Segments that cannot be collected are added to damaged_segment_ids, and then skipped.
+  GarbageCollector(SegmentLog& log, BlockMapWriter& writer, const SpacePlan& plan,
+                   absl::btree_set<SegmentId>& damaged_segment_ids, const Logger& logger)
+      : log_(log),
+        writer_(writer),
+        plan_(plan),
+        damaged_segment_ids_(damaged_segment_ids),
+        logger_(logger) {}
+
+  // Collects the emptiest segments until the plan's target is met. Then collects a bounded part of
+  // the segments that need relocation. After a failure the transaction must be rolled back.
+  Task<Status> collect_garbage();
+
+ private:
+  enum class Purpose : uint8_t { kFreeSpace, kRelocation };
+
+  // The collection of consecutive stripes that end at end_offset.
+  struct Move {
+    SegmentId segment_id;
+    uint32_t end_offset;
+    uint64_t max_live_blocks;
+    uint64_t expected_live_blocks;
+    Task<Result<size_t>> task;
+  };
+
+  [[nodiscard]] std::vector<SegmentId> list_victims(Purpose purpose) const;
+  [[nodiscard]] bool should_continue(Purpose purpose) const;
+  // Returns an estimate of the blocks that the transaction has yet to append.
+  [[nodiscard]] uint64_t get_pending_blocks(uint64_t Move::* move_size) const;
+  [[nodiscard]] bool has_space_for(uint64_t block_count) const;
+  Task<> collect_segment(SegmentId segment_id, Purpose purpose);
+  Task<> finish_oldest_move();
+  // Returns the count of live blocks.
+  Task<Result<size_t>> move_stripes(SegmentId segment_id, uint32_t offset, uint32_t end_offset);
+
+  SegmentLog& log_;
+  BlockMapWriter& writer_;
+  const SpacePlan& plan_;
+  absl::btree_set<SegmentId>& damaged_segment_ids_;
+  const Logger& logger_;
+
+  std::deque<Move> moves_;         // Running, in the order of their stripes.
+  uint64_t moved_blocks_ = 0;      // For the current purpose.
+  uint64_t reclaimed_blocks_ = 0;  // Free, but not writable in this transaction.
+  bool is_out_of_space_ = false;
+  Status status_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "runtime/condition.h"
+#include "store/log/block_reader.h"
+#include "store/log/manifest.h"
+#include "store/log/space_policy.h"
+
+namespace pairstore {
+
+// The default map cache holds every page except the leaves of the location and dead block trees.
+inline constexpr uint64_t kCapacityPerMapCacheByte = 1792;
+
+// The log-structured Store. docs/store.md describes the design.
+class LogStore final : public Store {
+ public:
+  using ArrayFactory = absl::FunctionRef<std::unique_ptr<SegmentArray>(StoreEnvironment&)>;
+
+  explicit LogStore(StoreEnvironment environment, TreeShape tree_shape = {},
+                    ArrayFactory create_array = create_segment_array);
+
+  Task<Status> open(std::string root) override;
+  Task<Result<Bytes>> read_metadata() override;
+  void read_blocks(BlockRange range, MutableByteSpan destination,
+                   Callback<Status> on_complete) override;
+  Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
+  Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) override;
+  Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
+  void confirm_checkpoint() override;
+  void handle_disk_state_change() override;
+
+  // Empties the caches. The task frees their memory in slices, and may outlive the store.
+  // Destroying a store with full caches would block the event loop for up to 0.6 s per GiB.
+  Task<> release_caches();
+  // Of the last checkpoint that was opened or written, whether it is confirmed or not.
+  [[nodiscard]] const BlockMapState& get_latest_map() const {
+    return unconfirmed_ ? unconfirmed_->map : confirmed_->map;
+  }
+  // See verify_checkpoint().
+  Task<std::vector<std::string>> verify_contents();
+  DiskManager& get_disk_manager() override { return *array_; }
+
+  [[nodiscard]] uint64_t get_used_bytes() const override;
+  [[nodiscard]] StoreUsage get_usage() const override;
+  [[nodiscard]] std::string get_checkpoint_obstacle() const override;
+  [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const override;
+
+ private:
+  // Of the attempts to write one checkpoint.
+  struct CheckpointFailures {
+    TimePoint first_time;
+    std::string last_message;
+  };
+
+  [[nodiscard]] uint64_t get_max_batch_blocks() const;
+  [[nodiscard]] SpaceDemand get_space_demand(const CheckpointBatch& batch) const;
+  // Retries failed disk writes and reclaims space. Fails if space or a tree page is still missing.
+  Task<Result<std::string>> try_write_checkpoint(const CheckpointBatch& batch);
+  // Waits for the release of the previous checkpoint, and for enough disks.
+  Task<> wait_until_writable();
+  // Commits a transaction that only collects garbage. Returns estimate_free_blocks().
+  Task<Result<uint64_t>> reclaim_space(SpaceDemand demand);
+  // Sets unconfirmed_ and returns its root, or rolls back. A failed disk write is kUnavailable.
+  Task<Result<std::string>> run_transaction(const CheckpointBatch& batch, SpacePlan plan);
+  Task<Result<BlockMapState>> update_block_map(const CheckpointBatch& batch, const SpacePlan& plan);
+  Task<Result<Checkpoint>> append_checkpoint(const CheckpointBatch& batch, const SpacePlan& plan);
+  void record_checkpoint_failure(const Error& error);
+  void commit_transaction();
+  void set_confirmed(Checkpoint checkpoint);
+  Task<> release_checkpoint(std::weak_ptr<const Checkpoint> previous,
+                            std::vector<SegmentId> removed_segment_ids);
+  void request_background_work();
+
+  StoreEnvironment environment_;
+  TreeShape tree_shape_;
+  std::unique_ptr<SegmentArray> array_;
+  SegmentLog log_;
+  TimeSlicer slicer_;
+  PageStore pages_;
+  Condition release_condition_;  // Notified when a Checkpoint is destroyed or release_task_ ends.
+  // Each read holds a reference, which keeps the checkpoint's segments from being reused.
+  std::shared_ptr<const Checkpoint> confirmed_;
+  std::optional<Checkpoint> unconfirmed_;
+  std::optional<CheckpointFailures> checkpoint_failures_;
+  absl::btree_set<SegmentId> damaged_segment_ids_;
+  BlockReader reader_;
+  Task<> release_task_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,257 @@
+#include "store/log/manifest.h"
+
+#include <absl/container/btree_set.h>
+
+#include "protocol/log_store.pb.h"
+
+namespace pairstore {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kBlobBytesPerAppend = 64 * kBlockSize;
+
+struct SegmentRecord {
+  SegmentId segment_id;
+  uint32_t stream;
+  uint32_t live_blocks;
+  uint32_t end_offset;
+  uint32_t collected_offset;
+  SegmentDescriptor descriptor;
+};
+static_assert(FixedLayout<SegmentRecord>);
+
+void append_segment_record(const SegmentArray& array, SegmentId segment_id,
+                           const SegmentUsage& usage, std::string& records) {
+  const SegmentRecord record{
+      segment_id,       std::to_underlying(usage.stream), usage.live_blocks,
+      usage.end_offset, usage.collected_offset,           array.describe_segment(segment_id)};
+  records.append(view_as_text(view_struct_bytes(record)));
+}
+
+// Skips the records of segments that are already in `segments`.
+Status restore_segments(SegmentArray& array, std::string_view records, SegmentTable& segments) {
+  for (ByteSpan input = view_as_bytes(records); !input.empty();) {
+    const auto record = consume_struct<SegmentRecord>(input);
+    if (!record || record->stream >= kStreamCount) {
+      return make_error(ErrorCode::kCorruption, "the segment table of {} bytes is malformed",
+                        records.size());
+    }
+    const SegmentUsage usage{static_cast<LogStream>(record->stream), record->live_blocks,
+                             record->end_offset, record->collected_offset};
+    if (!segments.emplace(record->segment_id, usage).second) continue;
+    if (Status status = array.restore_segment(record->segment_id, record->descriptor); !status) {
+      return status;
+    }
+  }
+  return {};
+}
+
+void encode_blob(const Blob& blob, proto::StoreBlob& message) {
+  message.set_size_bytes(blob.size_bytes);
+  for (const BlockPointer& pointer : blob.pointers) {
+    message.add_addresses(pointer.address);
+    message.add_checksums(pointer.checksum);
+  }
+}
+
+Result<Blob> decode_blob(const proto::StoreBlob& message) {
+  if (message.addresses_size() != message.checksums_size() ||
+      std::cmp_not_equal(message.addresses_size(),
+                         divide_rounding_up(message.size_bytes(), kBlockSize))) {
+    return make_error(ErrorCode::kCorruption,
+                      "a blob of {} bytes has {} addresses and {} checksums", message.size_bytes(),
+                      message.addresses_size(), message.checksums_size());
+  }
+  Blob blob{.size_bytes = message.size_bytes()};
+  for (int index = 0; index < message.addresses_size(); ++index) {
+    blob.pointers.push_back({message.addresses(index), message.checksums(index)});
+  }
+  return blob;
+}
+
+void encode_tree_root(TreeRoot root, proto::StoreManifest::Tree& message) {
+  message.set_address(root.pointer.address);
+  message.set_checksum(root.pointer.checksum);
+  message.set_level(root.level);
+}
+
+TreeRoot decode_tree_root(const proto::StoreManifest::Tree& message) {
+  return {{message.address(), message.checksum()}, message.level()};
+}
+
+void encode_family(const VolumeFamily& family, proto::StoreManifest::Family& message) {
+  for (const auto& [layer_id, layer] : family.get_layers()) {
+    proto::StoreManifest::Layer& encoded = *message.add_layers();
+    encoded.set_layer_id(layer_id);
+    encoded.set_parent_id(layer.parent_id);
+    encoded.set_volume_id(layer.volume_id);
+    encoded.set_mapped_blocks(layer.mapped_blocks);
+    encoded.set_entry_count(layer.entry_count);
+    encoded.set_predates_sweep(layer.predates_sweep);
+    for (const BlockInterval& range : layer.zeroed_ranges) {
+      encoded.add_zeroed_range_bounds(range.begin);
+      encoded.add_zeroed_range_bounds(range.end);
+    }
+  }
+  if (const std::optional<Sweep>& sweep = family.get_sweep()) {
+    message.mutable_sweep()->set_next_chunk(sweep->next_chunk);
+    message.mutable_sweep()->set_must_repeat(sweep->must_repeat);
+  }
+}
+
+VolumeFamily decode_family(const proto::StoreManifest::Family& message) {
+  VolumeFamily::LayerMap layers;
+  for (const proto::StoreManifest::Layer& encoded : message.layers()) {
+    Layer& layer = layers[encoded.layer_id()];
+    layer.parent_id = encoded.parent_id();
+    layer.volume_id = encoded.volume_id();
+    layer.mapped_blocks = encoded.mapped_blocks();
+    layer.entry_count = encoded.entry_count();
+    layer.predates_sweep = encoded.predates_sweep();
+    const auto& bounds = encoded.zeroed_range_bounds();
+    for (int index = 0; index + 1 < bounds.size(); index += 2) {
+      layer.zeroed_ranges.push_back({bounds[index], bounds[index + 1]});
+    }
+  }
+  std::optional<Sweep> sweep;
+  if (message.has_sweep()) sweep = {message.sweep().next_chunk(), message.sweep().must_repeat()};
+  return {std::move(layers), sweep};
+}
+
+BlockMapState decode_block_map(const proto::StoreManifest& manifest) {
+  BlockMapState map{decode_tree_root(manifest.ownership_tree()),
+                    decode_tree_root(manifest.location_tree()),
+                    decode_tree_root(manifest.dead_block_tree()), manifest.used_blocks(),
+                    manifest.next_family_id()};
+  for (const proto::StoreManifest::Family& encoded : manifest.families()) {
+    auto family = std::make_shared<const VolumeFamily>(decode_family(encoded));
+    for (const LayerId layer_id : family->get_volume_layers()) {
+      map.family_ids[family->get_layer(layer_id).volume_id] = encoded.family_id();
+    }
+    map.families[encoded.family_id()] = std::move(family);
+  }
+  return map;
+}
+
+Result<proto::StoreRoot> decode_root(const std::string& encoded) {
+  proto::StoreRoot root;
+  if (encoded.empty()) {
+    root.set_next_segment_id(1);
+  } else if (!root.ParseFromString(encoded)) {
+    return make_error(ErrorCode::kCorruption, "the store root of {} bytes is malformed",
+                      encoded.size());
+  } else if (root.format_version() != kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the store has format version {} and this program reads version {}; run the "
+                      "release that wrote the pool",
+                      root.format_version(), kFormatVersion);
+  }
+  return root;
+}
+
+// Adds the manifest's segments to `segments`.
+Task<Result<Checkpoint>> read_manifest(SegmentArray& array, const proto::StoreBlob& location,
+                                       SegmentTable& segments) {
+  Result<Blob> blob = decode_blob(location);
+  if (!blob) co_return forward_error(blob);
+  const Result<Bytes> contents = co_await read_blob(array, *blob);
+  if (!contents) co_return forward_error(contents);
+  proto::StoreManifest manifest;
+  if (!manifest.ParseFromArray(contents->data(), static_cast<int>(contents->size()))) {
+    co_return make_error(ErrorCode::kCorruption, "the store manifest of {} bytes is malformed",
+                         contents->size());
+  }
+  const Status status = restore_segments(array, manifest.segment_records(), segments);
+  if (!status) co_return forward_error(status);
+  Result<Blob> metadata = decode_blob(manifest.metadata());
+  if (!metadata) co_return forward_error(metadata);
+  Checkpoint checkpoint{decode_block_map(manifest), std::move(*metadata), std::move(*blob)};
+  co_return checkpoint;
+}
+
+}  // namespace
+
+Task<Result<Blob>> append_blob(SegmentLog& log, TimeSlicer& slicer, ByteSpan contents) {
+  Blob blob{.size_bytes = contents.size()};
+  while (!contents.empty()) {
+    Bytes part = copy_bytes(contents.first(std::min(contents.size(), kBlobBytesPerAppend)));
+    contents = contents.subspan(part.size());
+    part.resize(align_up(part.size(), kBlockSize));
+    std::vector<BlockAppend> blocks;
+    for (size_t offset = 0; offset < part.size(); offset += kBlockSize) {
+      blocks.push_back({&part[offset], make_block_tag(BlockKind::kBlob)});
+    }
+    co_await log.get_array().wait_for_write_capacity();
+    co_await slicer.reserve_time(kBlockAppendCost * blocks.size());
+    const Status status = log.append_blocks(LogStream::kMetadata, blocks, blob.pointers);
+    if (!status) co_return forward_error(status);
+  }
+  co_return blob;
+}
+
+Task<Result<Bytes>> read_blob(SegmentArray& array, Blob blob) {
+  Result<Bytes> contents = co_await read_block_list(array, std::move(blob.pointers));
+  if (contents) contents->resize(blob.size_bytes);
+  co_return contents;
+}
+
+void free_blob(SegmentLog& log, const Blob& blob) {
+  for (const BlockPointer& pointer : blob.pointers)
+    PAIRSTORE_CHECK(log.free_block(pointer.address));
+}
+
+std::string encode_manifest(const Checkpoint& checkpoint, const SegmentLog& log) {
+  proto::StoreManifest manifest;
+  encode_tree_root(checkpoint.map.ownership_root, *manifest.mutable_ownership_tree());
+  encode_tree_root(checkpoint.map.location_root, *manifest.mutable_location_tree());
+  encode_tree_root(checkpoint.map.dead_block_root, *manifest.mutable_dead_block_tree());
+  manifest.set_used_blocks(checkpoint.map.used_blocks);
+  manifest.set_next_family_id(checkpoint.map.next_family_id);
+  for (const auto& [family_id, family] : checkpoint.map.families) {
+    proto::StoreManifest::Family& encoded = *manifest.add_families();
+    encoded.set_family_id(family_id);
+    encode_family(*family, encoded);
+  }
+  for (const auto& [segment_id, usage] : log.get_segments()) {
+    append_segment_record(log.get_array(), segment_id, usage, *manifest.mutable_segment_records());
+  }
+  encode_blob(checkpoint.metadata, *manifest.mutable_metadata());
+  return manifest.SerializeAsString();
+}
+
+std::string encode_root(const Blob& manifest, const SegmentLog& log) {
+  proto::StoreRoot root;
+  root.set_format_version(kFormatVersion);
+  root.set_array_state(log.get_array().encode_state());
+  root.set_next_segment_id(log.get_next_segment_id());
+  encode_blob(manifest, *root.mutable_manifest());
+  absl::btree_set<SegmentId> segment_ids;
+  for (const BlockPointer& pointer : manifest.pointers) {
+    segment_ids.insert(get_segment_id(pointer.address));
+  }
+  for (const SegmentId segment_id : segment_ids) {
+    append_segment_record(log.get_array(), segment_id, log.get_segments().at(segment_id),
+                          *root.mutable_segment_records());
+  }
+  PAIRSTORE_CHECK(root.ByteSizeLong() <= kMaxStoreRootSize);
+  return root.SerializeAsString();
+}
+
+Task<Result<Checkpoint>> load_checkpoint(SegmentLog& log, std::string root) {
+  const Result<proto::StoreRoot> decoded = decode_root(root);
+  if (!decoded) co_return forward_error(decoded);
+  SegmentArray& array = log.get_array();
+  SegmentTable segments;
+  Status status = array.restore_state(decoded->array_state());
+  if (status) status = restore_segments(array, decoded->segment_records(), segments);
+  if (!status) co_return forward_error(status);
+
+  Result<Checkpoint> checkpoint;
+  if (!root.empty()) checkpoint = co_await read_manifest(array, decoded->manifest(), segments);
+  if (!checkpoint) co_return checkpoint;
+  array.finish_restore();
+  log.restore(std::move(segments), decoded->next_segment_id());
+  co_return checkpoint;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,241 @@
+#include "store/log/store_verifier.h"
+
+#include <absl/hash/hash.h>
+
+#include <map>
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kEntriesPerScan = 256;
+constexpr size_t kMaxDefectCount = 1000;
+
+// Compares two sets that are enumerated in different orders, in constant memory.
+struct SetDigest {
+  uint64_t count = 0;
+  uint64_t hash_sum = 0;
+
+  bool operator==(const SetDigest&) const = default;
+
+  void add_entry(const TreeEntry& entry) {
+    ++count;
+    hash_sum += absl::HashOf(view_as_text(view_struct_bytes(entry)));
+  }
+};
+
+class StoreVerifier {
+ public:
+  StoreVerifier(PageStore& pages, const Checkpoint& checkpoint)
+      : array_(pages.get_log().get_array()),
+        segments_(pages.get_log().get_segments()),
+        checkpoint_(checkpoint),
+        map_(checkpoint.map),
+        owners_(pages, kOwnershipTree, map_.ownership_root),
+        locations_(pages, kLocationTree, map_.location_root),
+        dead_blocks_(pages, kDeadBlockTree, map_.dead_block_root) {}
+
+  Task<std::vector<std::string>> find_defects() {
+    // First, because the reads of the other steps repair what they can.
+    for (const auto& [segment_id, usage] : segments_) {
+      const std::vector<std::string> defects = co_await array_.verify_segment(segment_id);
+      for (const std::string& defect : defects) add_defect(defect);
+    }
+    const std::array steps{&StoreVerifier::verify_ownership, &StoreVerifier::verify_locations,
+                           &StoreVerifier::verify_segment_usage};
+    for (const auto step : steps) {
+      const Status status = co_await (this->*step)();
+      if (!status) add_defect(fmt::format("metadata is unreadable: {}", status.error().message));
+    }
+    co_return std::move(defects_);
+  }
+
+ private:
+  struct LayerCounts {
+    uint64_t entry_count = 0;
+    uint64_t mapped_blocks = 0;
+  };
+
+  void add_defect(std::string defect) {
+    if (defects_.size() < kMaxDefectCount) defects_.push_back(std::move(defect));
+  }
+
+  void compare_counts(std::string_view name, uint64_t recorded, uint64_t counted) {
+    if (recorded == counted) return;
+    add_defect(
+        fmt::format("{}: the manifest records {}, but there are {}", name, recorded, counted));
+  }
+
+  // Returns the next entries of range and removes them from it.
+  static Task<Result<EntryVector>> scan_next(const BufferedTree& tree, KeyRange& range) {
+    Result<EntryVector> entries = co_await tree.scan(range, kEntriesPerScan);
+    if (entries) range.begin = entries->empty() ? range.end : entries->back().key.get_group_end();
+    co_return entries;
+  }
+
+  Task<Status> verify_ownership() {
+    for (KeyRange range; range.begin < range.end;) {
+      const Result<EntryVector> scanned = co_await scan_next(owners_, range);
+      if (!scanned) co_return forward_error(scanned);
+      for (EntrySpan entries = *scanned; !entries.empty();)
+        count_chunk(consume_chunk_entries(entries));
+    }
+    compare_counts("used blocks", map_.used_blocks, owned_keys_.count);
+    for (const auto& [family_id, family] : map_.families) {
+      for (const auto& [layer_id, layer] : family->get_layers()) {
+        const LayerCounts& counts = layer_counts_[{family_id, layer_id}];
+        compare_counts(fmt::format("entries of layer {} in family {}", layer_id, family_id),
+                       layer.entry_count, counts.entry_count);
+        if (layer.volume_id == 0) continue;
+        compare_counts(fmt::format("blocks of volume {}", layer.volume_id), layer.mapped_blocks,
+                       counts.mapped_blocks);
+      }
+    }
+    co_return Status();
+  }
+
+  void count_chunk(EntrySpan entries) {
+    const ChunkId chunk = get_key_chunk(entries.front().key);
+    const auto found = map_.families.find(chunk.family_id);
+    if (found == map_.families.end() || !std::ranges::all_of(entries, [&](const TreeEntry& entry) {
+          return found->second->get_layers().contains(get_ownership_layer_id(entry.key));
+        })) {
+      add_defect(fmt::format("chunk {} of family {} has an unknown layer", chunk.chunk_index,
+                             chunk.family_id));
+      return;
+    }
+    const VolumeFamily& family = *found->second;
+    ChunkOwnership ownership(family, entries);
+    const OwnedBlocksList versions = ownership.get_all_versions();
+    for (const OwnedBlocks& blocks : versions) {
+      ++layer_counts_[{chunk.family_id, blocks.layer_id}].entry_count;
+      if (blocks.slot == kHoleSlot) continue;
+      for_each_bit(blocks.mask, [&](uint32_t bit_index) {
+        owned_keys_.add_entry({chunk.get_location_key(blocks.slot, bit_index)});
+      });
+    }
+    for (const LayerId layer_id : family.get_volume_layers()) {
+      layer_counts_[{chunk.family_id, layer_id}].mapped_blocks +=
+          count_data_blocks(ownership.get_visible_data(layer_id));
+    }
+    ownership.update(kNoLayer, 0, 0);
+    if (!family.get_sweep() &&
+        count_data_blocks(ownership.get_all_versions()) != count_data_blocks(versions)) {
+      add_defect(fmt::format("chunk {} of family {} has blocks that no volume reads",
+                             chunk.chunk_index, chunk.family_id));
+    }
+  }
+
+  Task<Status> verify_locations() {
+    SetDigest located_keys;
+    for (KeyRange range; range.begin < range.end;) {
+      Result<EntryVector> entries = co_await scan_next(locations_, range);
+      if (!entries) co_return forward_error(entries);
+      for (const TreeEntry& entry : *entries) located_keys.add_entry({entry.key});
+      co_await verify_data(*entries);
+    }
+    if (located_keys != owned_keys_) {
+      add_defect(fmt::format("the {} location entries differ from the {} owned blocks",
+                             located_keys.count, owned_keys_.count));
+    }
+    co_return Status();
+  }
+
+  Task<> verify_data(EntrySpan entries) {
+    std::vector<BlockPointer> pointers;
+    for (const TreeEntry& entry : entries) {
+      if (segments_.contains(get_segment_id(entry.value))) pointers.push_back(entry.get_pointer());
+    }
+    if (pointers.size() == entries.size()) {
+      const Result<Bytes> contents = co_await read_block_list(array_, std::move(pointers));
+      if (contents) co_return;
+    }
+    if (entries.size() > 1) {
+      co_await verify_data(entries.first(entries.size() / 2));
+      co_await verify_data(entries.subspan(entries.size() / 2));
+      co_return;
+    }
+    const TreeKey key = entries.front().key;
+    const auto volume = std::ranges::find_if(map_.family_ids, [&](const auto& entry) {
+      return entry.second == get_key_chunk(key).family_id;
+    });
+    if (volume == map_.family_ids.end()) co_return;  // Deleted, and not swept yet.
+    add_defect(fmt::format("the block at offset {} of volume ID {}, or of a copy of it, is lost",
+                           get_location_block_index(key) * kBlockSize, volume->first));
+  }
+
+  void add_reference(const TreeEntry& entry) {
+    references_[get_segment_id(entry.value)].add_entry(entry);
+  }
+
+  // Includes the location entries that newer ones hide, whose blocks are not freed yet.
+  Task<Status> count_references(const BufferedTree& tree) {
+    const BufferedTree::PageVisitor visitor = [&](BlockAddress address, const TreePage& page) {
+      add_reference({.value = address});
+      if (&tree != &locations_) return;
+      for (const TreeEntry& entry : page.get_entries()) {
+        if (!entry.is_tombstone() && entry.get_pointer() != kUnreadableBlock) add_reference(entry);
+      }
+    };
+    co_return co_await tree.visit_pages(visitor);
+  }
+
+  Task<Status> verify_segment_usage() {
+    for (const Blob* blob : {&checkpoint_.metadata, &checkpoint_.manifest}) {
+      for (const BlockPointer& pointer : blob->pointers) add_reference({.value = pointer.address});
+    }
+    Status status = co_await count_references(owners_);
+    if (status) status = co_await count_references(locations_);
+    if (status) status = co_await count_references(dead_blocks_);
+    for (const auto& [segment_id, usage] : segments_) {
+      if (!status) break;
+      compare_counts(fmt::format("live blocks of segment {}", segment_id), usage.live_blocks,
+                     references_[segment_id].count);
+      if (usage.holds_data()) status = co_await verify_dead_marks(segment_id, usage.end_offset);
+    }
+    co_return status;
+  }
+
+  // Garbage collection relies on this: the unmarked blocks are exactly the referenced ones.
+  Task<Status> verify_dead_marks(SegmentId segment_id, uint32_t end_offset) {
+    const KeyRange keys{get_dead_block_key(make_block_address(segment_id, 0)),
+                        get_dead_block_key(make_block_address(segment_id + 1, 0))};
+    const Result<EntryVector> dead_masks = co_await dead_blocks_.scan(keys);
+    if (!dead_masks) co_return forward_error(dead_masks);
+    SetDigest unmarked;
+    for (uint32_t offset = 0; offset < end_offset;) {
+      const Result<StripeSummary> summary = co_await array_.read_stripe_summary(segment_id, offset);
+      if (!summary) co_return forward_error(summary);
+      for (const TaggedBlock& block : summary->blocks) {
+        if (is_marked_dead(*dead_masks, block.pointer.address)) continue;
+        unmarked.add_entry(make_pointer_entry(get_tag_key(block.tag), block.pointer));
+      }
+      offset = summary->next_offset;
+    }
+    if (unmarked != references_[segment_id]) {
+      add_defect(fmt::format("the {} unmarked blocks of segment {} differ from the {} mapped ones",
+                             unmarked.count, segment_id, references_[segment_id].count));
+    }
+    co_return Status();
+  }
+
+  SegmentArray& array_;
+  const SegmentTable& segments_;
+  const Checkpoint& checkpoint_;
+  const BlockMapState& map_;
+  const BufferedTree owners_;
+  const BufferedTree locations_;
+  const BufferedTree dead_blocks_;
+  SetDigest owned_keys_;
+  std::map<std::pair<FamilyId, LayerId>, LayerCounts> layer_counts_;
+  std::map<SegmentId, SetDigest> references_;
+  std::vector<std::string> defects_;
+};
+
+}  // namespace
+
+Task<std::vector<std::string>> verify_checkpoint(PageStore& pages, const Checkpoint& checkpoint) {
+  StoreVerifier verifier(pages, checkpoint);
+  co_return co_await verifier.find_defects();
+}
+
+}  // namespace pairstore

@@ -1,0 +1,101 @@
+// The keys of the block map's three trees. docs/formats/store.md describes their values.
+#pragma once
+
+#include <algorithm>
+
+#include "store/map/volume_family.h"
+#include "store/tree/tree_page.h"
+
+namespace pairstore {
+
+using FamilyId = uint32_t;  // Never reused.
+
+// Distinguishes the versions that a family stores of one block. A version keeps its slot when it
+// moves to another layer, so that its location entry and its tag on the disks stay valid.
+using Slot = uint16_t;
+inline constexpr Slot kHoleSlot = 0xFFFF;  // The version is all zeros and has no location.
+
+// One bit for each block of a chunk.
+using BlockMask = uint64_t;
+inline constexpr uint64_t kBlocksPerChunk = 64;
+inline constexpr uint64_t kMaxChunkCount = kMaxVolumeSize / kBlockSize / kBlocksPerChunk;
+static_assert(kMaxChunkCount <= uint64_t{1} << 32);
+
+constexpr BlockMask get_block_bit(uint64_t block_index) {
+  return BlockMask{1} << (block_index % kBlocksPerChunk);
+}
+
+constexpr BlockInterval get_block_interval(BlockRange range) {
+  return {range.first_block, range.first_block + range.block_count};
+}
+
+// Returns the blocks of the chunk that are in the interval.
+constexpr BlockMask get_interval_mask(BlockInterval interval, uint64_t chunk_index) {
+  const uint64_t begin = std::max(interval.begin, chunk_index * kBlocksPerChunk);
+  const uint64_t end = std::min(interval.end, (chunk_index + 1) * kBlocksPerChunk);
+  if (begin >= end) return 0;
+  return ~BlockMask{0} >> (kBlocksPerChunk - (end - begin)) << (begin % kBlocksPerChunk);
+}
+
+// Calls visitor with the index of each set bit, in ascending order.
+template <typename Visitor>
+void for_each_bit(BlockMask mask, Visitor visitor) {
+  for (; mask != 0; mask &= mask - 1) visitor(static_cast<uint32_t>(std::countr_zero(mask)));
+}
+
+// Returns a key of the group with the given 64-bit number.
+constexpr TreeKey make_group_key(uint64_t group, uint32_t index = 0) {
+  return {static_cast<uint32_t>(group >> 32), static_cast<uint32_t>(group), index};
+}
+
+// In the ownership and location trees, each chunk of a family is a group.
+struct ChunkId {
+  FamilyId family_id;
+  uint64_t chunk_index;
+
+  [[nodiscard]] constexpr TreeKey get_key(uint32_t index = 0) const {
+    return make_group_key((uint64_t{family_id} << 32) + chunk_index, index);
+  }
+  [[nodiscard]] constexpr KeyRange get_key_range() const {
+    return {get_key(), get_key(TreeKey::kEnd)};
+  }
+  [[nodiscard]] constexpr TreeKey get_ownership_key(LayerId layer_id, Slot slot) const {
+    return get_key((uint32_t{layer_id} << 16) | slot);
+  }
+  [[nodiscard]] constexpr TreeKey get_location_key(Slot slot, uint32_t bit_index) const {
+    return get_key((slot * kBlocksPerChunk) + bit_index);
+  }
+};
+
+constexpr ChunkId get_key_chunk(TreeKey key) { return {key.high, key.low}; }
+constexpr LayerId get_ownership_layer_id(TreeKey key) { return key.index >> 16; }
+constexpr Slot get_ownership_slot(TreeKey key) { return key.index & 0xFFFF; }
+constexpr uint64_t get_location_block_index(TreeKey key) {
+  return (key.low * kBlocksPerChunk) + (key.index % kBlocksPerChunk);
+}
+
+// Returns the keys of the chunks that overlap blocks.
+constexpr KeyRange get_chunk_key_range(FamilyId family_id, BlockInterval blocks) {
+  return {ChunkId{family_id, blocks.begin / kBlocksPerChunk}.get_key(),
+          ChunkId{family_id, divide_rounding_up(blocks.end, kBlocksPerChunk)}.get_key()};
+}
+
+// Removes and returns the entries of the first chunk of a sorted, non-empty sequence.
+inline EntrySpan consume_chunk_entries(EntrySpan& entries) {
+  const EntrySpan first = select_entries(entries, get_key_chunk(entries[0].key).get_key_range());
+  entries = entries.subspan(first.size());
+  return first;
+}
+
+constexpr TreeKey get_dead_block_key(BlockAddress address) {
+  return make_group_key(address / kBlocksPerChunk);
+}
+
+// entries are those of the dead block tree in a range that covers address.
+inline bool is_marked_dead(EntrySpan entries, BlockAddress address) {
+  const TreeKey key = get_dead_block_key(address);
+  const EntrySpan found = select_entries(entries, {key, key.get_group_end()});
+  return !found.empty() && (found.front().value & get_block_bit(address)) != 0;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,149 @@
+#include "store/map/volume_family.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/error.h"
+
+namespace pairstore {
+namespace {
+
+bool is_unused(const Layer& layer) {
+  return layer.volume_id == 0 && layer.entry_count == 0 && layer.zeroed_ranges.empty();
+}
+
+// Returns the layers in depth-first pre-order. Chains can be too deep for recursion.
+std::vector<LayerId> list_depth_first(const VolumeFamily::LayerMap& layers) {
+  if (layers.empty()) return {};
+  const size_t id_limit = layers.rbegin()->first + 1;
+  std::vector<LayerId> first_children(id_limit, kNoLayer);
+  std::vector<LayerId> next_siblings(id_limit, kNoLayer);
+  for (const auto& [layer_id, layer] : layers) {
+    next_siblings[layer_id] = std::exchange(first_children.at(layer.parent_id), layer_id);
+  }
+  std::vector<LayerId> order;
+  std::vector<LayerId> stack{first_children[kNoLayer]};
+  while (!stack.empty()) {
+    const LayerId layer_id = stack.back();
+    stack.pop_back();
+    if (layer_id == kNoLayer) continue;
+    order.push_back(layer_id);
+    stack.push_back(next_siblings[layer_id]);
+    stack.push_back(first_children[layer_id]);
+  }
+  return order;
+}
+
+}  // namespace
+
+VolumeFamily::VolumeFamily(VolumeId first_volume_id) {
+  add_layer(kNoLayer, first_volume_id);
+  update_derived_state();
+}
+
+VolumeFamily::VolumeFamily(LayerMap layers, std::optional<Sweep> sweep)
+    : layers_(std::move(layers)), sweep_(sweep) {
+  update_derived_state();
+}
+
+void VolumeFamily::copy_volume(VolumeId target_id, VolumeId source_id) {
+  const LayerId shared_id = get_volume_layer_id(source_id);
+  layers_.at(shared_id).volume_id = 0;
+  add_layer(shared_id, source_id);
+  add_layer(shared_id, target_id);
+  update_derived_state();
+}
+
+void VolumeFamily::delete_volume(VolumeId volume_id) {
+  layers_.at(get_volume_layer_id(volume_id)).volume_id = 0;
+  start_sweep();
+  update_derived_state();
+}
+
+void VolumeFamily::defer_zeroing(VolumeId volume_id, std::vector<BlockInterval> ranges) {
+  const LayerId parent_id = get_volume_layer_id(volume_id);
+  layers_.at(parent_id).volume_id = 0;
+  const LayerId layer_id = add_layer(parent_id, volume_id);
+  layers_.at(layer_id).zeroed_ranges = std::move(ranges);
+  start_sweep();
+  update_derived_state();
+}
+
+void VolumeFamily::add_entry_count(LayerId layer_id, int64_t difference) {
+  layers_.at(layer_id).entry_count += difference;
+}
+
+void VolumeFamily::add_mapped_blocks(LayerId layer_id, int64_t difference) {
+  layers_.at(layer_id).mapped_blocks += difference;
+}
+
+LayerId VolumeFamily::add_layer(LayerId parent_id, VolumeId volume_id) {
+  LayerId layer_id = 1;
+  for (const auto& [used_id, layer] : layers_) {
+    if (used_id != layer_id) break;
+    ++layer_id;
+  }
+  PAIRSTORE_CHECK(layer_id < std::numeric_limits<LayerId>::max());
+  const uint64_t mapped_blocks = parent_id == kNoLayer ? 0 : get_layer(parent_id).mapped_blocks;
+  layers_.emplace(layer_id, Layer{parent_id, volume_id, mapped_blocks});
+  return layer_id;
+}
+
+void VolumeFamily::start_sweep() {
+  if (sweep_ && sweep_->next_chunk > 0) {
+    sweep_->must_repeat = true;
+    return;
+  }
+  sweep_ = Sweep();
+  for (auto& [layer_id, layer] : layers_) layer.predates_sweep = !layer.zeroed_ranges.empty();
+}
+
+void VolumeFamily::finish_sweep() {
+  for (auto& [layer_id, layer] : layers_) {
+    if (std::exchange(layer.predates_sweep, false)) layer.zeroed_ranges.clear();
+  }
+  if (std::exchange(sweep_, std::nullopt)->must_repeat) start_sweep();
+  update_derived_state();
+}
+
+void VolumeFamily::remove_unused_layers() {
+  for (const LayerId layer_id : list_depth_first(layers_)) {
+    LayerId& parent_id = layers_.at(layer_id).parent_id;
+    if (parent_id != kNoLayer && is_unused(get_layer(parent_id))) {
+      parent_id = get_layer(parent_id).parent_id;
+    }
+  }
+  absl::erase_if(layers_, [](const auto& entry) { return is_unused(entry.second); });
+}
+
+void VolumeFamily::update_derived_state() {
+  remove_unused_layers();
+  layer_ids_by_volume_.clear();
+  volume_layers_.clear();
+  zeroing_layers_.clear();
+  std::vector<LayerId> order = list_depth_first(layers_);
+  for (const LayerId layer_id : order) {
+    Layer& layer = layers_.at(layer_id);
+    layer.depth = layer.parent_id == kNoLayer ? 0 : get_layer(layer.parent_id).depth + 1;
+    layer.merge_target_id = layer_id;
+    layer.readers.begin = volume_layers_.size();
+    if (layer.volume_id != 0) {
+      volume_layers_.push_back(layer_id);
+      layer_ids_by_volume_.emplace(layer.volume_id, layer_id);
+    }
+    layer.readers.end = volume_layers_.size();
+    if (!layer.zeroed_ranges.empty()) zeroing_layers_.push_back(layer_id);
+  }
+  // In reverse order, a parent's last child comes first and makes the parent's readers final.
+  std::ranges::reverse(order);
+  for (const LayerId layer_id : order) {
+    const Layer& layer = get_layer(layer_id);
+    if (layer.parent_id == kNoLayer) continue;
+    Layer& parent = layers_.at(layer.parent_id);
+    parent.readers.end = std::max(parent.readers.end, layer.readers.end);
+    if (parent.readers == layer.readers) parent.merge_target_id = layer.merge_target_id;
+  }
+}
+
+}  // namespace pairstore

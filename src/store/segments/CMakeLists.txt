@@ -1,0 +1,1 @@
+pairstore_add_library(store_segments pairstore_store_stripes)

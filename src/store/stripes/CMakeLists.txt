@@ -1,0 +1,1 @@
+pairstore_add_library(store_stripes pairstore_store)

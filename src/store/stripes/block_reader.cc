@@ -1,0 +1,256 @@
+#include "store/stripes/block_reader.h"
+
+#include "base/crc32c.h"
+#include "base/test_hooks.h"
+#include "store/stripes/stripe_header.h"
+
+namespace pairstore::stripes {
+namespace {
+
+constexpr size_t kMaxCellsPerRun = 64;
+constexpr size_t kMaxPendingRepairCount = 256;  // The scrub repairs what reads skip.
+constexpr Duration kRetryInterval = std::chrono::milliseconds(20);
+
+struct LocatedRead {
+  SegmentId segment_id;
+  uint32_t column;
+  uint32_t row;
+  const BlockRead* read;
+};
+using LocatedReads = std::vector<LocatedRead>;
+
+// Returns the reads in the order of their positions in the columns.
+Result<LocatedReads> locate_reads(std::span<const BlockRead> reads, const SegmentTable& table) {
+  LocatedReads located;
+  located.reserve(reads.size());
+  SegmentPointer segment;
+  for (const BlockRead& read : reads) {
+    const SegmentId segment_id = get_segment_id(read.pointer.address);
+    const uint32_t offset = get_segment_offset(read.pointer.address);
+    if (!segment || segment->id != segment_id) segment = table.find_next_segment(segment_id);
+    if (!segment || segment->id != segment_id ||
+        offset >= segment->row_count * segment->data_column_count) {
+      return make_error(ErrorCode::kCorruption, "block {} of segment {} does not exist", offset,
+                        segment_id);
+    }
+    const uint32_t width = segment->data_column_count;
+    located.push_back({segment_id, offset % width, offset / width, &read});
+  }
+  std::ranges::sort(located, {}, [](const LocatedRead& read) {
+    return std::tuple(read.segment_id, read.column, read.row);
+  });
+  return located;
+}
+
+}  // namespace
+
+ColumnSet BlockReader::Run::get_responsive_columns() const {
+  return segment->select_columns([this](size_t index) {
+    return segment->columns[index].valid_row_count >= get_end_row() &&
+           segment->disks[index]->is_responsive();
+  });
+}
+
+bool BlockReader::Run::can_avoid_disk() const {
+  return get_responsive_columns().reset(column).count() >= segment->data_column_count;
+}
+
+bool BlockReader::Run::is_correct(uint32_t row, ByteSpan cell) const {
+  const std::optional<uint32_t> checksum = cells[row - first_row].checksum;
+  return checksum ? compute_crc32c(cell) == *checksum
+                  : parse_stripe_header(cell, *segment, row).has_value();
+}
+
+bool BlockReader::Run::fill_from_column(ByteSpan data) {
+  for (uint32_t index = 0; index < cells.size(); ++index) {
+    const ByteSpan source = data.subspan(index * kBlockSize, kBlockSize);
+    if (cells[index].is_filled || !is_correct(first_row + index, source)) continue;
+    std::memcpy(cells[index].destination, source.data(), source.size());
+    cells[index].is_filled = true;
+  }
+  return std::ranges::all_of(cells, &Cell::is_filled);
+}
+
+bool BlockReader::Run::fill_from_rows(RowBuffer& rows) {
+  if (rows.get_loaded_columns()[column]) {
+    fill_from_column(rows.get_cells(column, first_row, cells.size()));
+  }
+  for (uint32_t row = first_row; row < get_end_row(); ++row) {
+    Cell& cell = cells[row - first_row];
+    if (cell.is_filled) continue;
+    const auto verify_cell = [&](ByteSpan candidate) { return is_correct(row, candidate); };
+    if (!rows.reconstruct_cell(column, row, verify_cell)) return false;
+    std::memcpy(cell.destination, rows.get_cells(column, row).data(), kBlockSize);
+    cell.is_filled = true;
+    ++reconstructed_cell_count;
+  }
+  return true;
+}
+
+BlockReader::BlockReader(const StoreEnvironment& environment, const SegmentTable& table)
+    : clock_(environment.runtime),
+      is_read_only_(environment.is_read_only),
+      table_(table),
+      deferral_timer_(clock_.create_timer([this] {
+        for (Callback<>& call : std::exchange(deferred_calls_, {})) call();
+      })),
+      hedge_timer_(clock_.create_timer([this] { hedge_lagging_runs(); })) {}
+
+void BlockReader::read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) {
+  const Result<LocatedReads> located = locate_reads(reads, table_);
+  if (!located || located->empty()) {
+    defer_call(
+        [on_complete = std::move(on_complete),
+         status = located ? Status{} : forward_error(located)]() mutable { on_complete(status); });
+    return;
+  }
+  const auto request = std::make_shared<Request>(Request{std::move(on_complete)});
+  for (auto next = located->begin(); next != located->end();) {
+    Run run{request, table_.get_segment(next->segment_id), next->column, next->row};
+    for (; next != located->end() && next->segment_id == run.segment->id &&
+           next->column == run.column && next->row == run.get_end_row() &&
+           run.cells.size() < kMaxCellsPerRun;
+         ++next) {
+      run.cells.push_back({next->read->destination, next->read->pointer.checksum});
+    }
+    start_run(std::move(run));
+  }
+}
+
+Task<Result<StripeSummary>> BlockReader::read_stripe_summary(SegmentPointer segment,
+                                                             uint32_t offset) {
+  const uint32_t width = segment->data_column_count;
+  const uint32_t row = offset / width;
+  PAIRSTORE_CHECK(offset % width == 0 && row < segment->row_count);
+  // The request shares the buffer, because this task can be cancelled.
+  const auto cell = std::make_shared<Bytes>(kBlockSize);
+  Completion<Status> completion;
+  const auto request = std::make_shared<Request>();
+  request->on_complete = [cell, resume = completion.make_callback()](Status status) mutable {
+    resume(std::move(status));
+  };
+  Run run{.request = request, .segment = segment, .column = 0, .first_row = row};
+  run.cells.push_back({.destination = cell->data()});
+  start_run(std::move(run));
+  const Status status = co_await completion;
+  if (!status) co_return forward_error(status);
+
+  const StripeHeader header = *parse_stripe_header(*cell, *segment, row);
+  StripeSummary summary{.next_offset = offset + (header.get_row_count(*segment) * width)};
+  summary.blocks.reserve(header.entry_count);
+  for (const StripeEntry& entry : std::span(header.entries).first(header.entry_count)) {
+    summary.blocks.push_back(
+        {{make_block_address(segment->id, ++offset), entry.checksum}, entry.tag});
+  }
+  co_return summary;
+}
+
+void BlockReader::start_run(Run new_run) {
+  const uint64_t run_id = next_run_id_++;
+  Run& run = runs_.emplace_hint(runs_.end(), run_id, std::move(new_run))->second;
+  ++run.request->pending_run_count;
+  Disk& disk = *run.segment->disks[run.column];
+  if (run.segment->columns[run.column].valid_row_count < run.get_end_row() || !disk.is_usable() ||
+      (disk.queue.is_lagging() && run.can_avoid_disk())) {
+    record_probe("stripes.degraded_read");
+    run.reconstruction = reconstruct_run(run_id, run);
+    return;
+  }
+  disk.queue.read(
+      run.segment->get_disk_offset(run.column, run.first_row), run.cells.size() * kBlockSize,
+      [this, run_id](const Result<ByteSpan>& result) { handle_direct_read(run_id, result); });
+  if (!hedge_timer_->is_pending()) hedge_timer_->start(kTickInterval);
+}
+
+void BlockReader::handle_direct_read(uint64_t run_id, const Result<ByteSpan>& result) {
+  const auto entry = runs_.find(run_id);
+  if (entry == runs_.end()) return;
+  Run& run = entry->second;
+  if (result && run.fill_from_column(*result)) {
+    finish_run(run_id, {});
+    return;
+  }
+  run.is_damaged = result || result.error().code == ErrorCode::kIoError;
+  if (!run.reconstruction) run.reconstruction = reconstruct_run(run_id, run);
+}
+
+void BlockReader::hedge_lagging_runs() {
+  for (auto& [run_id, run] : runs_) {
+    if (run.reconstruction) continue;
+    if (!run.segment->disks[run.column]->is_responsive() && run.can_avoid_disk()) {
+      record_probe("stripes.hedged_read");
+      run.reconstruction = reconstruct_run(run_id, run);
+    } else if (!hedge_timer_->is_pending()) {
+      hedge_timer_->start(kTickInterval);
+    }
+  }
+}
+
+Task<> BlockReader::reconstruct_run(uint64_t run_id, Run& run) {
+  const Segment& segment = *run.segment;
+  RowBuffer rows(clock_, run.segment, run.first_row, run.get_end_row());
+  rows.start_reads(run.get_responsive_columns().reset(run.column));
+  TimePoint retry_time = clock_.get_time() + kRetryInterval;
+  bool has_tried_all_columns = false;
+  Status status;
+  while (!run.fill_from_rows(rows)) {
+    // Checksums make it safe to also try failed disks and columns that are not known to be valid.
+    const ColumnSet available_columns = segment.select_columns(
+        [&](size_t column) { return segment.disks[column]->state.is_available; });
+    const ColumnSet untried_columns =
+        available_columns & ~rows.get_loaded_columns() & ~rows.get_unreadable_columns();
+    if (untried_columns.none() && rows.get_awaited_columns().none()) {
+      record_probe("stripes.block_lost");
+      status = make_error(ErrorCode::kCorruption,
+                          "rows {} to {} of segment {} have more damaged columns than parity",
+                          run.first_row, run.get_end_row() - 1, segment.id);
+      break;
+    }
+    if (clock_.get_time() >= retry_time ||
+        (!has_tried_all_columns && rows.get_pending_columns().none())) {
+      rows.start_reads(untried_columns);
+      has_tried_all_columns = true;
+      retry_time = clock_.get_time() + kRetryInterval;
+    }
+    co_await rows.wait_for_read(std::max(retry_time - clock_.get_time(), Duration(1)));
+  }
+  if (status && run.is_damaged) repair_run(run, rows);
+  // Finishing the run destroys this task.
+  defer_call([this, run_id, status] { finish_run(run_id, status); });
+}
+
+void BlockReader::repair_run(const Run& run, RowBuffer& rows) {
+  Disk& disk = *run.segment->disks[run.column];
+  if (is_read_only_ || run.segment->is_deleted || !disk.is_usable() ||
+      pending_repair_count_ == kMaxPendingRepairCount) {
+    return;
+  }
+  record_probe("stripes.repair_on_read");
+  const MutableByteSpan data = rows.get_cells(run.column, run.first_row, run.cells.size());
+  for (size_t index = 0; index < run.cells.size(); ++index) {
+    std::memcpy(&data[index * kBlockSize], run.cells[index].destination, kBlockSize);
+  }
+  ++pending_repair_count_;
+  disk.queue.write(run.segment->get_disk_offset(run.column, run.first_row),
+                   std::array{ByteSpan(data)}, Durability::kDurable,
+                   [this, &disk, count = run.reconstructed_cell_count](const Status& status) {
+                     --pending_repair_count_;
+                     if (status) disk.repaired_block_count += count;
+                   });
+}
+
+void BlockReader::finish_run(uint64_t run_id, const Status& status) {
+  const auto entry = runs_.find(run_id);
+  if (entry == runs_.end()) return;
+  const std::shared_ptr<Request> request = std::move(entry->second.request);
+  runs_.erase(entry);
+  if (!status) request->status = status;
+  if (--request->pending_run_count == 0) request->on_complete(request->status);
+}
+
+void BlockReader::defer_call(Callback<> call) {
+  deferred_calls_.push_back(std::move(call));
+  if (!deferral_timer_->is_pending()) deferral_timer_->start(Duration::zero());
+}
+
+}  // namespace pairstore::stripes

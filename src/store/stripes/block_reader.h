@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "store/stripes/row_buffer.h"
+#include "store/stripes/segment_table.h"
+
+namespace pairstore::stripes {
+
+// The read path. It verifies every block, and reconstructs those that are missing, damaged or on a
+// lagging disk. The public methods have the contracts of those of SegmentArray.
+class BlockReader {
+ public:
+  BlockReader(const StoreEnvironment& environment, const SegmentTable& table);
+
+  void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete);
+  Task<Result<StripeSummary>> read_stripe_summary(SegmentPointer segment, uint32_t offset);
+
+ private:
+  struct Request {
+    Callback<Status> on_complete;
+    size_t pending_run_count = 0;
+    Status status;
+  };
+
+  struct Cell {
+    std::byte* destination;
+    std::optional<uint32_t> checksum;  // A stripe header has none: it verifies itself.
+    bool is_filled = false;
+  };
+
+  // The cells of one request that are adjacent in one column.
+  struct Run {
+    std::shared_ptr<Request> request;
+    SegmentPointer segment;
+    uint32_t column = 0;
+    uint32_t first_row = 0;
+    absl::InlinedVector<Cell, 4> cells;
+    bool is_damaged = false;  // The disk returned wrong data or a media error.
+    uint32_t reconstructed_cell_count = 0;
+    std::optional<Task<>> reconstruction;
+
+    [[nodiscard]] uint32_t get_end_row() const {
+      return first_row + static_cast<uint32_t>(cells.size());
+    }
+    [[nodiscard]] ColumnSet get_responsive_columns() const;
+    [[nodiscard]] bool can_avoid_disk() const;
+    [[nodiscard]] bool is_correct(uint32_t row, ByteSpan cell) const;
+    // These copy the correct cells to their destinations, and return true once all are filled.
+    bool fill_from_column(ByteSpan data);
+    bool fill_from_rows(RowBuffer& rows);
+  };
+
+  void start_run(Run new_run);
+  void handle_direct_read(uint64_t run_id, const Result<ByteSpan>& result);
+  void hedge_lagging_runs();
+  Task<> reconstruct_run(uint64_t run_id, Run& run);
+  void repair_run(const Run& run, RowBuffer& rows);
+  void finish_run(uint64_t run_id, const Status& status);
+  void defer_call(Callback<> call);
+
+  Clock& clock_;
+  bool is_read_only_;
+  const SegmentTable& table_;
+  uint64_t next_run_id_ = 0;
+  std::map<uint64_t, Run> runs_;
+  size_t pending_repair_count_ = 0;
+  std::vector<Callback<>> deferred_calls_;
+  std::unique_ptr<Timer> deferral_timer_;
+  std::unique_ptr<Timer> hedge_timer_;
+};
+
+}  // namespace pairstore::stripes

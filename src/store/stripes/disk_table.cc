@@ -1,0 +1,158 @@
+#include "store/stripes/disk_table.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+
+namespace pairstore::stripes {
+namespace {
+
+constexpr Duration kProbeDelay = 2 * kTickInterval;
+constexpr uint64_t kMaxWriteErrorCount = 3;
+constexpr int kShelfTimeoutsPerSuspension = 5;
+
+}  // namespace
+
+DiskTable::DiskTable(StoreEnvironment& environment, Callback<> on_health_change)
+    : environment_(environment),
+      on_health_change_(std::move(on_health_change)),
+      latencies_{.silences = StallTimeout(environment.runtime)},
+      suspension_timer_(environment.runtime.create_timer([this] {
+        end_suspensions();
+        on_health_change_();
+      })) {}
+
+void DiskTable::restore_records(std::span<const DiskRecord> records, size_t columns_per_shelf) {
+  columns_per_shelf_ = columns_per_shelf;
+  const size_t configured_count = environment_.pool.get_pool().data_disks_per_shelf * kShelfCount;
+  while (disks_.size() < std::max(records.size(), configured_count)) add_slot();
+  for (size_t disk_index = 0; disk_index < records.size(); ++disk_index) {
+    disks_[disk_index]->record = records[disk_index];
+    generation_ = std::max(generation_, records[disk_index].invalidation_generation);
+  }
+}
+
+void DiskTable::add_slot() {
+  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    const size_t disk_index = disks_.size();
+    PAIRSTORE_CHECK(disk_index < kMaxDiskCount);
+    disks_.emplace_back(
+        new Disk{.queue = {environment_.runtime, environment_.disks, get_disk_address(disk_index),
+                           latencies_, [this, disk_index] { handle_tick(disk_index); }}});
+  }
+}
+
+bool DiskTable::is_next_slot_occupied() const {
+  const size_t end_index = std::min(disks_.size() + kShelfCount, kMaxDiskCount);
+  for (size_t disk_index = disks_.size(); disk_index < end_index; ++disk_index) {
+    if (environment_.disks.get_disk_state(get_disk_address(disk_index)).is_available) return true;
+  }
+  return false;
+}
+
+void DiskTable::refresh_states() {
+  while (is_next_slot_occupied()) add_slot();
+  for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) refresh_state(disk_index);
+  if (!has_write_quorum(get_usable_disks())) end_suspensions();
+}
+
+void DiskTable::refresh_state(size_t disk_index) {
+  Disk& disk = *disks_[disk_index];
+  const DiskState previous =
+      std::exchange(disk.state, environment_.disks.get_disk_state(get_disk_address(disk_index)));
+  if (!disk.state.is_available) {
+    if (previous.is_available) disk.queue.record_failure();
+    disk.is_stalled = false;
+    return;
+  }
+  const bool is_replaced = disk.state.disk_id != disk.record.disk_id;
+  const bool is_rolled_back =
+      disk.state.has_lost_writes && !(previous.is_available && previous.has_lost_writes);
+  if (!is_replaced && !is_rolled_back) return;
+  if (disk.record.disk_id != 0) {
+    record_probe(is_replaced ? "stripes.disk_replaced" : "stripes.disk_rolled_back");
+    environment_.logger.log_warning("disk {} {}; its contents will be rebuilt",
+                                    get_disk_name(disk_index),
+                                    is_replaced ? "was replaced" : "may have lost writes");
+  }
+  if (is_replaced) {
+    disk.record = {.disk_id = disk.state.disk_id};
+    disk.is_suspended = false;
+  }
+  disk.record.invalidation_generation = ++generation_;
+  disk.queue.record_failure();
+}
+
+std::string DiskTable::get_disk_name(size_t disk_index) const {
+  return get_data_disk_name(environment_.pool, get_disk_address(disk_index));
+}
+
+DiskMask DiskTable::get_usable_disks() const {
+  DiskMask usable_disks;
+  for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
+    usable_disks[disk_index] = disks_[disk_index]->is_usable();
+  }
+  return usable_disks;
+}
+
+bool DiskTable::has_write_quorum(const DiskMask& disks) const {
+  std::array<size_t, kShelfCount> shelf_column_counts{};
+  size_t column_count = 0;
+  for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
+    if (disks[disk_index] && shelf_column_counts[disk_index % kShelfCount]++ < columns_per_shelf_) {
+      ++column_count;
+    }
+  }
+  return column_count >= kShelfMajority * columns_per_shelf_;
+}
+
+void DiskTable::handle_tick(size_t disk_index) {
+  Disk& disk = *disks_[disk_index];
+  if (disk.queue.get_write_error_count() >= kMaxWriteErrorCount) suspend_disk(disk_index);
+  const Duration silence = disk.queue.get_silence();
+  if (disk.is_stalled && silence < kProbeDelay) {
+    record_probe("stripes.stalled_disk_answers");
+    disk.is_stalled = false;
+    on_health_change_();
+  } else if (silence >= kProbeDelay && disk.is_usable()) {
+    const size_t shelf_index = get_disk_address(disk_index).shelf_index;
+    for (size_t index = shelf_index; index < disks_.size(); index += kShelfCount) {
+      if (disks_[index]->is_usable()) disks_[index]->queue.send_probe();
+    }
+    if (silence >= latencies_.silences.get_timeout()) mark_silent_disks_stalled(shelf_index);
+  }
+}
+
+void DiskTable::mark_silent_disks_stalled(size_t shelf_index) {
+  DiskMask silent_disks;
+  for (size_t index = 0; index < disks_.size(); ++index) {
+    silent_disks[index] = disks_[index]->queue.get_silence() >= kProbeDelay;
+  }
+  if (!has_write_quorum(get_usable_disks() & ~silent_disks)) return;
+  record_probe("stripes.disk_stalled");
+  for (size_t index = shelf_index; index < disks_.size(); index += kShelfCount) {
+    if (!silent_disks[index] || !disks_[index]->is_usable()) continue;
+    disks_[index]->is_stalled = true;
+    environment_.logger.log_warning("disk {} does not answer; continuing without it",
+                                    get_disk_name(index));
+  }
+  on_health_change_();
+}
+
+void DiskTable::suspend_disk(size_t disk_index) {
+  disks_[disk_index]->queue.clear_write_errors();
+  if (!has_write_quorum(get_usable_disks().reset(disk_index))) return;
+  record_probe("stripes.disk_suspended");
+  environment_.logger.log_error("writes to disk {} keep failing; continuing without it",
+                                get_disk_name(disk_index));
+  disks_[disk_index]->is_suspended = true;
+  suspension_timer_->start(kShelfTimeoutsPerSuspension *
+                           environment_.pool.get_settings().detection.shelf_timeout);
+  on_health_change_();
+}
+
+void DiskTable::end_suspensions() {
+  for (const auto& disk : disks_) disk->is_suspended = false;
+}
+
+}  // namespace pairstore::stripes

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <bitset>
+
+#include "store/store.h"
+#include "store/stripes/disk_queue.h"
+
+namespace pairstore::stripes {
+
+inline constexpr size_t kMaxDiskCount = kShelfCount * kMaxDataDisksPerShelf;
+
+// Disk indexes alternate between the shelves, so adding slots does not change them.
+using DiskMask = std::bitset<kMaxDiskCount>;
+
+constexpr size_t get_disk_index(DiskAddress address) {
+  return (address.slot_index * kShelfCount) + address.shelf_index;
+}
+constexpr DiskAddress get_disk_address(size_t disk_index) {
+  return {static_cast<uint16_t>(disk_index % kShelfCount),
+          static_cast<uint16_t>(disk_index / kShelfCount)};
+}
+
+// The stored state of one disk.
+struct DiskRecord {
+  uint64_t disk_id = 0;                  // 0 until the disk is first seen.
+  uint32_t invalidation_generation = 0;  // In which its contents were last declared missing.
+  uint32_t is_failed = 0;                // Set by an operator, until the disk is replaced.
+};
+static_assert(FixedLayout<DiskRecord> && sizeof(DiskRecord) == 16);
+
+struct Disk {
+  DiskQueue queue;
+  DiskRecord record;
+  DiskState state;
+  // Checkpoints do not wait for the disk, because it has stopped answering.
+  bool is_stalled = false;
+  // Checkpoints leave the disk out for a while, because its writes keep failing.
+  bool is_suspended = false;
+  uint64_t repaired_block_count = 0;
+
+  [[nodiscard]] bool is_in_service() const { return state.is_available && record.is_failed == 0; }
+  [[nodiscard]] bool is_usable() const { return is_in_service() && !is_stalled && !is_suspended; }
+  [[nodiscard]] bool is_responsive() const { return is_usable() && !queue.is_lagging(); }
+};
+
+// The identity and health of a pool's data disks.
+class DiskTable {
+ public:
+  // on_health_change runs from the event loop after is_stalled or is_suspended has changed.
+  DiskTable(StoreEnvironment& environment, Callback<> on_health_change);
+
+  void restore_records(std::span<const DiskRecord> records, size_t columns_per_shelf);
+  // Reads the DiskArray's states. Adds new disks, and invalidates replaced and rolled-back ones.
+  void refresh_states();
+
+  [[nodiscard]] size_t get_disk_count() const { return disks_.size(); }
+  [[nodiscard]] Disk& get_disk(size_t disk_index) const { return *disks_[disk_index]; }
+  [[nodiscard]] std::string get_disk_name(size_t disk_index) const;
+  // Increases whenever a disk is invalidated.
+  [[nodiscard]] uint32_t get_generation() const { return generation_; }
+  [[nodiscard]] DiskMask get_usable_disks() const;
+  // True if the disks can hold all data columns of a full-width segment.
+  [[nodiscard]] bool has_write_quorum(const DiskMask& disks) const;
+
+ private:
+  void add_slot();
+  [[nodiscard]] bool is_next_slot_occupied() const;
+  void refresh_state(size_t disk_index);
+  void handle_tick(size_t disk_index);
+  void mark_silent_disks_stalled(size_t shelf_index);
+  void suspend_disk(size_t disk_index);
+  void end_suspensions();
+
+  StoreEnvironment& environment_;
+  Callback<> on_health_change_;
+  DiskLatencies latencies_;
+  size_t columns_per_shelf_ = 0;
+  uint32_t generation_ = 0;
+  std::vector<std::unique_ptr<Disk>> disks_;
+  std::unique_ptr<Timer> suspension_timer_;
+};
+
+}  // namespace pairstore::stripes

@@ -1,0 +1,84 @@
+#include "store/stripes/extent_allocator.h"
+
+#include <numeric>
+
+namespace pairstore::stripes {
+
+void ExtentAllocator::set_disk_count(size_t disk_count) {
+  disks_.resize(disk_count,
+                {std::vector<bool>(geometry_.extents_per_disk), geometry_.extents_per_disk});
+}
+
+std::vector<uint16_t> ExtentAllocator::choose_disks(const DiskMask& preferred_disks) const {
+  std::array<std::vector<uint16_t>, kShelfCount> shelves;
+  for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
+    if (disks_[disk_index].free_count == 0) continue;
+    shelves[get_disk_address(disk_index).shelf_index].push_back(static_cast<uint16_t>(disk_index));
+  }
+  for (std::vector<uint16_t>& candidates : shelves) {
+    std::ranges::sort(candidates, std::greater(), [&](uint16_t disk_index) {
+      return std::tuple(preferred_disks[disk_index], disks_[disk_index].free_count, -disk_index);
+    });
+  }
+  std::vector<uint16_t> chosen;
+  for (size_t rank = 0; rank < geometry_.columns_per_shelf; ++rank) {
+    for (const std::vector<uint16_t>& candidates : shelves) {
+      if (rank < candidates.size()) chosen.push_back(candidates[rank]);
+    }
+  }
+  return chosen;
+}
+
+size_t ExtentAllocator::get_free_segment_count() const {
+  size_t count = SIZE_MAX;
+  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    count = std::min(count, get_free_segment_count(shelf_index));
+  }
+  return count;
+}
+
+size_t ExtentAllocator::get_free_segment_count(size_t shelf_index) const {
+  std::vector<size_t> free_counts;
+  for (size_t disk_index = shelf_index; disk_index < disks_.size(); disk_index += kShelfCount) {
+    free_counts.push_back(disks_[disk_index].free_count);
+  }
+  std::ranges::sort(free_counts, std::greater());
+  // A disk holds one column of a segment, so the disks other than the `rank` emptiest ones must
+  // hold all but `rank` columns.
+  size_t remaining_extents = std::reduce(free_counts.begin(), free_counts.end());
+  size_t count = SIZE_MAX;
+  for (size_t rank = 0; rank < geometry_.columns_per_shelf; ++rank) {
+    count = std::min(count, remaining_extents / (geometry_.columns_per_shelf - rank));
+    remaining_extents -= free_counts[rank];
+  }
+  return count;
+}
+
+uint16_t ExtentAllocator::allocate_extent(size_t disk_index) {
+  DiskSpace& disk = disks_[disk_index];
+  PAIRSTORE_CHECK(disk.free_count > 0);
+  const auto extent = std::ranges::find(disk.is_allocated, false);
+  *extent = true;
+  --disk.free_count;
+  return static_cast<uint16_t>(extent - disk.is_allocated.begin());
+}
+
+bool ExtentAllocator::reserve_extent(const SegmentColumn& column) {
+  if (column.disk_index >= disks_.size() || column.extent_index >= geometry_.extents_per_disk) {
+    return false;
+  }
+  DiskSpace& disk = disks_[column.disk_index];
+  if (disk.is_allocated[column.extent_index]) return false;
+  disk.is_allocated[column.extent_index] = true;
+  --disk.free_count;
+  return true;
+}
+
+void ExtentAllocator::free_extent(const SegmentColumn& column) {
+  DiskSpace& disk = disks_[column.disk_index];
+  PAIRSTORE_CHECK(disk.is_allocated[column.extent_index]);
+  disk.is_allocated[column.extent_index] = false;
+  ++disk.free_count;
+}
+
+}  // namespace pairstore::stripes

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "store/stripes/disk_table.h"
+#include "store/stripes/geometry.h"
+
+namespace pairstore::stripes {
+
+// Tracks the free extents of each disk, and chooses the disks of new segments.
+class ExtentAllocator {
+ public:
+  explicit ExtentAllocator(Geometry geometry = {}) : geometry_(geometry) {}
+
+  // New disks are empty.
+  void set_disk_count(size_t disk_count);
+
+  // Returns up to columns_per_shelf disks with a free extent from each shelf: those in
+  // preferred_disks first, and then the emptiest. Neighbors in the result are on different shelves.
+  [[nodiscard]] std::vector<uint16_t> choose_disks(const DiskMask& preferred_disks) const;
+  // Returns how many full-width segments fit.
+  [[nodiscard]] size_t get_free_segment_count() const;
+
+  // Returns the lowest free extent, which keeps sparse disk files small.
+  uint16_t allocate_extent(size_t disk_index);
+  // Returns false if the column's extent does not exist or is not free.
+  bool reserve_extent(const SegmentColumn& column);
+  void free_extent(const SegmentColumn& column);
+
+ private:
+  struct DiskSpace {
+    std::vector<bool> is_allocated;
+    size_t free_count;
+  };
+
+  [[nodiscard]] size_t get_free_segment_count(size_t shelf_index) const;
+
+  Geometry geometry_;
+  std::vector<DiskSpace> disks_;
+};
+
+}  // namespace pairstore::stripes

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <algorithm>
+
+#include "store/stripes/segment_array.h"
+
+namespace pairstore::stripes {
+
+// How a pool's disks are divided. Fixed when the pool is created.
+struct Geometry {
+  uint32_t columns_per_shelf = 0;  // Also the number of parity columns of every segment.
+  uint32_t extents_per_disk = 0;
+  uint32_t rows_per_extent = 0;
+};
+
+constexpr Geometry choose_geometry(const PoolConfig& pool) {
+  // The lower limit leaves garbage collection enough segments. The upper one bounds the size of
+  // the segment table, which is read at every takeover.
+  const uint64_t extents_per_disk =
+      std::clamp<uint64_t>(pool.data_disk_size_bytes / kMiB, 96, 2048);
+  constexpr uint64_t kMaxRowsPerExtent =
+      ((uint64_t{1} << kSegmentOffsetBits) - 1) / (kShelfMajority * kMaxColumnsPerShelf);
+  return {static_cast<uint32_t>(std::min(pool.data_disks_per_shelf, kMaxColumnsPerShelf)),
+          static_cast<uint32_t>(extents_per_disk),
+          static_cast<uint32_t>(std::min(pool.data_disk_size_bytes / kBlockSize / extents_per_disk,
+                                         kMaxRowsPerExtent))};
+}
+
+}  // namespace pairstore::stripes

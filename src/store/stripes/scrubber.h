@@ -1,0 +1,51 @@
+#pragma once
+
+#include "runtime/condition.h"
+#include "store/stripes/segment_table.h"
+
+namespace pairstore::stripes {
+
+// Stored, so that a scrub continues after a takeover.
+struct ScrubRecord {
+  SegmentId next_segment_id = 0;  // 0 between scrubs.
+  uint32_t next_row = 0;
+  uint32_t completed_count = 0;
+  uint64_t lost_row_count = 0;           // Found by the current scrub so far.
+  uint64_t previous_lost_row_count = 0;  // Found by the last completed scrub.
+};
+static_assert(FixedLayout<ScrubRecord> && sizeof(ScrubRecord) == 32);
+
+// Periodically verifies all data and parity, and repairs what is damaged.
+class Scrubber {
+ public:
+  Scrubber(StoreEnvironment& environment, const SegmentTable& table)
+      : environment_(environment), table_(table) {}
+
+  void restore_record(const ScrubRecord& record) { record_ = record; }
+  [[nodiscard]] const ScrubRecord& get_record() const { return record_; }
+  void start_task() { task_ = run_scrubs(); }
+  void restart_scrub();
+
+  [[nodiscard]] bool is_running() const { return record_.next_segment_id != 0; }
+  // Both count data bytes of the current scrub.
+  [[nodiscard]] uint64_t get_completed_bytes() const;
+  [[nodiscard]] uint64_t get_total_bytes() const;
+
+ private:
+  void reset_position();
+  Task<> run_scrubs();
+  Task<> scrub_segments();
+
+  StoreEnvironment& environment_;
+  const SegmentTable& table_;
+  ScrubRecord record_;
+  // A scrub leaves out segments that were created after it started, or it might never end.
+  SegmentId last_segment_id_ = 0;
+  Task<> task_;
+};
+
+// Reads every column of the segment without repairing it. Returns one line for each defect.
+Task<std::vector<std::string>> list_segment_defects(Clock& clock, const DiskTable& disks,
+                                                    SegmentPointer segment);
+
+}  // namespace pairstore::stripes

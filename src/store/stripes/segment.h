@@ -1,0 +1,63 @@
+#pragma once
+
+#include "store/stripes/disk_table.h"
+#include "store/stripes/erasure_code.h"
+
+namespace pairstore::stripes {
+
+// Data cells in the largest stripe, its header included.
+inline constexpr uint32_t kMaxStripeCellCount = 204;
+
+// A matrix of 4 KiB cells with one column per disk. Offset i is the cell in row
+// i / data_column_count and column i % data_column_count.
+struct Segment : SegmentDescriptor {
+  SegmentId id = 0;
+  uint32_t row_capacity = 0;
+  ErasureCode* code = nullptr;
+  std::array<Disk*, kMaxColumnCount> disks{};  // By column.
+
+  // row_count, plus the rows of finished stripes that are not flushed yet.
+  uint32_t appended_row_count = 0;
+  bool is_open = false;     // For appends.
+  DiskMask writable_disks;  // The pool's usable disks when this owner created the segment.
+  // Background I/O keeps a deleted segment alive, but must not write to it.
+  bool is_deleted = false;
+
+  [[nodiscard]] uint32_t get_max_stripe_row_count() const {
+    return kMaxStripeCellCount / data_column_count;
+  }
+
+  [[nodiscard]] uint64_t get_disk_offset(size_t column, uint32_t row) const {
+    return ((uint64_t{columns[column].extent_index} * row_capacity) + row) * kBlockSize;
+  }
+
+  [[nodiscard]] uint64_t get_data_bytes(uint32_t rows) const {
+    return uint64_t{rows} * data_column_count * kBlockSize;
+  }
+
+  [[nodiscard]] bool is_column_written(size_t column) const {
+    return writable_disks[columns[column].disk_index];
+  }
+
+  template <std::predicate<size_t> Predicate>
+  [[nodiscard]] ColumnSet select_columns(Predicate predicate) const {
+    ColumnSet selected;
+    for (size_t column = 0; column < column_count; ++column) selected[column] = predicate(column);
+    return selected;
+  }
+
+  // Returns the descriptor as it will be once the appended rows are flushed.
+  [[nodiscard]] SegmentDescriptor get_flushed_descriptor() const {
+    SegmentDescriptor descriptor = static_cast<const SegmentDescriptor&>(*this);
+    descriptor.row_count = appended_row_count;
+    for (size_t column = 0; column < column_count; ++column) {
+      if (!is_column_written(column) || columns[column].valid_row_count != row_count) continue;
+      descriptor.columns[column].valid_row_count = appended_row_count;
+    }
+    return descriptor;
+  }
+};
+
+using SegmentPointer = std::shared_ptr<Segment>;
+
+}  // namespace pairstore::stripes

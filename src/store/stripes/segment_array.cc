@@ -1,0 +1,292 @@
+#include "store/stripes/segment_array.h"
+
+#include "protocol/disks.pb.h"
+#include "store/stripes/block_reader.h"
+#include "store/stripes/rebuilder.h"
+#include "store/stripes/scrubber.h"
+#include "store/stripes/stripe_writer.h"
+
+namespace pairstore {
+namespace stripes {
+namespace {
+
+constexpr uint32_t kStateFormatVersion = 1;
+
+// The stored state is this header and one DiskRecord per disk.
+struct StateHeader {
+  uint32_t format_version = kStateFormatVersion;
+  Geometry geometry;
+  ScrubRecord scrub;
+};
+static_assert(FixedLayout<StateHeader> && sizeof(StateHeader) == 48);
+
+Status check_geometry(const Geometry& geometry, size_t disk_count, const PoolConfig& pool) {
+  if (geometry.columns_per_shelf == 0 || geometry.columns_per_shelf > kMaxColumnsPerShelf ||
+      disk_count < geometry.columns_per_shelf * kShelfCount || disk_count > kMaxDiskCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "pool {} has {} data disks; set data_disks_per_shelf to between 1 and {}",
+                      pool.name, disk_count, kMaxDataDisksPerShelf);
+  }
+  const uint64_t min_size_bytes =
+      uint64_t{geometry.extents_per_disk} * std::max(geometry.rows_per_extent, 2U) * kBlockSize;
+  if (pool.data_disk_size_bytes < min_size_bytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "pool {} has data disks of {} bytes; configure at least {} bytes", pool.name,
+                      pool.data_disk_size_bytes, min_size_bytes);
+  }
+  return {};
+}
+
+proto::DiskHealth get_disk_health(const Disk& disk, uint64_t missing_bytes) {
+  if (disk.record.is_failed != 0) return proto::DISK_HEALTH_FAILED;
+  if (!disk.state.is_available) return proto::DISK_HEALTH_UNAVAILABLE;
+  if (disk.is_suspended) return proto::DISK_HEALTH_SUSPENDED;
+  if (disk.is_stalled) return proto::DISK_HEALTH_STALLED;
+  return missing_bytes > 0 ? proto::DISK_HEALTH_REBUILDING : proto::DISK_HEALTH_ONLINE;
+}
+
+// True if the segment has a column on the disk, and is not readable without it.
+bool depends_on_disk(const Segment& segment, const Disk& disk) {
+  const ColumnSet other_complete_columns = segment.select_columns([&](size_t column) {
+    return segment.disks[column] != &disk && segment.disks[column]->is_usable() &&
+           segment.columns[column].valid_row_count == segment.row_count;
+  });
+  return segment.row_count > 0 && std::ranges::count(segment.disks, &disk) > 0 &&
+         other_complete_columns.count() < segment.data_column_count;
+}
+
+class ErasureCodedSegmentArray final : public SegmentArray {
+ public:
+  explicit ErasureCodedSegmentArray(StoreEnvironment& environment)
+      : environment_(environment),
+        disks_(environment, [this] { handle_disk_change(); }),
+        table_(disks_),
+        writer_(environment.runtime, disks_),
+        reader_(environment, table_),
+        rebuilder_(environment, table_),
+        scrubber_(environment, table_) {}
+
+  std::string encode_state() override {
+    const StateHeader header{.geometry = table_.get_geometry(), .scrub = scrubber_.get_record()};
+    std::string state(view_as_text(view_struct_bytes(header)));
+    for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
+      state += view_as_text(view_struct_bytes(disks_.get_disk(disk_index).record));
+    }
+    return state;
+  }
+
+  Status restore_state(const std::string& state) override {
+    const PoolConfig& pool = environment_.pool.get_pool();
+    ByteSpan input = view_as_bytes(state);
+    const std::optional<StateHeader> header = state.empty()
+                                                  ? StateHeader{.geometry = choose_geometry(pool)}
+                                                  : consume_struct<StateHeader>(input);
+    std::vector<DiskRecord> records;
+    while (const auto record = consume_struct<DiskRecord>(input)) records.push_back(*record);
+    if (!header || header->format_version != kStateFormatVersion || !input.empty()) {
+      return make_error(ErrorCode::kCorruption, "the disk table is not in format version {}",
+                        kStateFormatVersion);
+    }
+    const size_t disk_count = std::max(records.size(), pool.data_disks_per_shelf * kShelfCount);
+    if (Status status = check_geometry(header->geometry, disk_count, pool); !status) return status;
+    disks_.restore_records(records, header->geometry.columns_per_shelf);
+    table_.set_geometry(header->geometry);
+    scrubber_.restore_record(header->scrub);
+    handle_disk_state_change();
+    return {};
+  }
+
+  SegmentDescriptor describe_segment(SegmentId segment_id) const override {
+    return table_.get_segment(segment_id)->get_flushed_descriptor();
+  }
+
+  Status restore_segment(SegmentId segment_id, const SegmentDescriptor& descriptor) override {
+    return table_.restore_segment(segment_id, descriptor);
+  }
+
+  void finish_restore() override {
+    if (environment_.is_read_only) return;
+    rebuilder_.start_task();
+    scrubber_.start_task();
+    is_restored_ = true;
+    request_relocation();
+  }
+
+  Task<> begin_checkpoint() override { return writer_.begin_checkpoint(); }
+  void set_urgency(double urgency) override { writer_.set_urgency(urgency); }
+
+  void create_segment(SegmentId segment_id, SegmentWidth width) override {
+    table_.create_segment(segment_id, width, environment_.runtime.generate_random());
+  }
+
+  size_t append_blocks(SegmentId segment_id, std::span<const BlockAppend> blocks,
+                       std::vector<BlockPointer>& pointers) override {
+    return writer_.append_blocks(table_.get_segment(segment_id), blocks, pointers);
+  }
+
+  void finish_stripe(SegmentId segment_id) override { writer_.finish_stripe(segment_id); }
+
+  Task<> wait_for_write_capacity() override { return writer_.wait_for_write_capacity(); }
+
+  Task<Status> flush() override {
+    Status status = co_await writer_.flush();
+    table_.handle_row_count_change();
+    // A disk that the stripes left out may have returned before the flush.
+    if (table_.get_degraded_bytes() > 0) rebuilder_.check_for_work();
+    co_return status;
+  }
+
+  void confirm_checkpoint() override {}
+
+  void delete_segment(SegmentId segment_id) override {
+    writer_.finish_stripe(segment_id);
+    table_.delete_segment(segment_id);
+  }
+
+  void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) override {
+    reader_.read_blocks(reads, std::move(on_complete));
+  }
+
+  Task<Result<StripeSummary>> read_stripe_summary(SegmentId segment_id, uint32_t offset) override {
+    return reader_.read_stripe_summary(table_.get_segment(segment_id), offset);
+  }
+
+  Task<std::vector<std::string>> verify_segment(SegmentId segment_id) override {
+    return list_segment_defects(environment_.runtime, disks_, table_.get_segment(segment_id));
+  }
+
+  void handle_disk_state_change() override {
+    if (disks_.get_disk_count() == 0) return;  // The state is not restored yet.
+    disks_.refresh_states();
+    handle_disk_change();
+  }
+
+  bool has_write_quorum() const override {
+    return disks_.has_write_quorum(disks_.get_usable_disks());
+  }
+
+  SegmentState get_segment_state(SegmentId segment_id) const override {
+    const Segment& segment = *table_.get_segment(segment_id);
+    return {.capacity_blocks = segment.row_capacity * segment.data_column_count,
+            .written_blocks = segment.appended_row_count * segment.data_column_count,
+            .max_stripe_blocks = segment.get_max_stripe_row_count() * segment.data_column_count,
+            .needs_relocation = table_.needs_relocation(segment)};
+  }
+
+  uint32_t get_new_segment_capacity(SegmentWidth width) const override {
+    return table_.get_geometry().rows_per_extent * table_.get_new_data_column_count(width);
+  }
+
+  size_t get_free_segment_count() const override { return table_.get_free_segment_count(); }
+
+  uint64_t get_degraded_bytes() const override { return table_.get_degraded_bytes(); }
+
+  proto::RedundancyStatus get_redundancy_status() const override {
+    proto::RedundancyStatus status;
+    status.set_data_column_count(kShelfMajority * table_.get_geometry().columns_per_shelf);
+    status.set_parity_column_count(table_.get_geometry().columns_per_shelf);
+    if (get_degraded_bytes() > 0) status.set_unprotected_bytes(table_.count_unprotected_bytes());
+    add_disk_statuses(status);
+    if (const uint64_t remaining_bytes = rebuilder_.get_remaining_bytes(); remaining_bytes > 0) {
+      status.mutable_rebuild()->set_completed_bytes(rebuilder_.get_completed_bytes());
+      status.mutable_rebuild()->set_total_bytes(rebuilder_.get_completed_bytes() + remaining_bytes);
+    }
+    if (scrubber_.is_running()) {
+      status.mutable_scrub()->set_completed_bytes(scrubber_.get_completed_bytes());
+      status.mutable_scrub()->set_total_bytes(scrubber_.get_total_bytes());
+    }
+    status.set_completed_scrub_count(scrubber_.get_record().completed_count);
+    status.set_lost_row_count(scrubber_.get_record().previous_lost_row_count);
+    return status;
+  }
+
+  Status fail_disk(DiskAddress address) override {
+    const size_t disk_index = get_disk_index(address);
+    if (address.shelf_index >= kShelfCount || disk_index >= disks_.get_disk_count()) {
+      return make_error(ErrorCode::kNotFound,
+                        "pool {} has no data disk {} in shelf {}; see 'pairstore disk list'",
+                        environment_.pool.get_pool().name, address.slot_index, address.shelf_index);
+    }
+    Disk& disk = disks_.get_disk(disk_index);
+    if (disk.record.is_failed != 0) return {};
+    const auto is_dependent = [&](const auto& entry) {
+      return depends_on_disk(*entry.second, disk);
+    };
+    if (!disks_.has_write_quorum(disks_.get_usable_disks().reset(disk_index)) ||
+        std::ranges::any_of(table_.get_segments(), is_dependent)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the pool has no redundancy left to do without disk {}; bring back or "
+                        "replace the other disks that 'pairstore disk list' does not show as "
+                        "online, and wait for their rebuild",
+                        disks_.get_disk_name(disk_index));
+    }
+    environment_.logger.log_warning("disk {} was failed by an operator",
+                                    disks_.get_disk_name(disk_index));
+    disk.record.is_failed = 1;
+    handle_disk_change();
+    environment_.request_checkpoint();
+    return {};
+  }
+
+  void start_scrub() override {
+    scrubber_.restart_scrub();
+    environment_.request_checkpoint();
+  }
+
+ private:
+  void handle_disk_change() {
+    table_.handle_disk_change();
+    writer_.handle_disk_change();
+    rebuilder_.check_for_work();
+    request_relocation();
+  }
+
+  void request_relocation() {
+    const auto needs_relocation = [this](const auto& entry) {
+      return table_.needs_relocation(*entry.second);
+    };
+    if (is_restored_ && std::ranges::any_of(table_.get_segments(), needs_relocation)) {
+      environment_.request_checkpoint();
+    }
+  }
+
+  void add_disk_statuses(proto::RedundancyStatus& status) const {
+    std::vector<uint64_t> used_bytes(disks_.get_disk_count());
+    std::vector<uint64_t> valid_bytes(disks_.get_disk_count());
+    for (const auto& [segment_id, segment] : table_.get_segments()) {
+      for (const SegmentColumn& column : std::span(segment->columns).first(segment->column_count)) {
+        used_bytes[column.disk_index] += segment->row_count * kBlockSize;
+        valid_bytes[column.disk_index] += column.valid_row_count * kBlockSize;
+      }
+    }
+    for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
+      const Disk& disk = disks_.get_disk(disk_index);
+      proto::DataDiskStatus& entry = *status.add_disks();
+      entry.set_shelf_index(get_disk_address(disk_index).shelf_index);
+      entry.set_slot_index(get_disk_address(disk_index).slot_index);
+      entry.set_disk_id(disk.record.disk_id);
+      entry.set_used_bytes(used_bytes[disk_index]);
+      entry.set_missing_bytes(used_bytes[disk_index] - valid_bytes[disk_index]);
+      entry.set_health(get_disk_health(disk, entry.missing_bytes()));
+      entry.set_repaired_block_count(disk.repaired_block_count);
+    }
+  }
+
+  StoreEnvironment& environment_;
+  DiskTable disks_;
+  SegmentTable table_;
+  StripeWriter writer_;
+  BlockReader reader_;
+  Rebuilder rebuilder_;
+  Scrubber scrubber_;
+  bool is_restored_ = false;
+};
+
+}  // namespace
+}  // namespace stripes
+
+std::unique_ptr<SegmentArray> create_segment_array(StoreEnvironment& environment) {
+  return std::make_unique<stripes::ErasureCodedSegmentArray>(environment);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,166 @@
+#include "store/stripes/segment_table.h"
+
+#include "base/test_hooks.h"
+
+namespace pairstore::stripes {
+
+void SegmentTable::set_geometry(Geometry geometry) {
+  geometry_ = geometry;
+  allocator_ = ExtentAllocator(geometry);
+}
+
+void SegmentTable::handle_disk_change() {
+  allocator_.set_disk_count(disks_.get_disk_count());
+  for (const auto& [segment_id, segment] : segments_) apply_invalidations(*segment);
+  handle_row_count_change();
+}
+
+void SegmentTable::apply_invalidations(Segment& segment) const {
+  for (size_t column = 0; column < segment.column_count; ++column) {
+    if (segment.disks[column]->record.invalidation_generation > segment.disk_generation) {
+      segment.columns[column].valid_row_count = 0;
+    }
+  }
+  segment.disk_generation = disks_.get_generation();
+}
+
+std::vector<uint16_t> SegmentTable::choose_disks(SegmentWidth width) const {
+  const DiskMask usable_disks = disks_.get_usable_disks();
+  std::vector<uint16_t> disk_indexes = allocator_.choose_disks(usable_disks);
+  const auto is_missing = [&](uint16_t disk_index) { return !usable_disks[disk_index]; };
+  const size_t usable_count = disk_indexes.size() - std::ranges::count_if(disk_indexes, is_missing);
+  const size_t full_data_column_count = kShelfMajority * geometry_.columns_per_shelf;
+  // The parity count is fixed, so each disk that is left out costs one data column.
+  if (width == SegmentWidth::kAvailableDisks && usable_count >= full_data_column_count) {
+    std::erase_if(disk_indexes, is_missing);
+  } else if (const auto missing = std::ranges::find_if(disk_indexes, is_missing);
+             width == SegmentWidth::kSingleParity && usable_count == full_data_column_count &&
+             missing != disk_indexes.end()) {
+    disk_indexes.erase(missing);
+  }
+  return disk_indexes;
+}
+
+uint32_t SegmentTable::get_new_data_column_count(SegmentWidth width) const {
+  if (get_free_segment_count() == 0) return kShelfMajority * geometry_.columns_per_shelf;
+  return static_cast<uint32_t>(choose_disks(width).size()) - geometry_.columns_per_shelf;
+}
+
+void SegmentTable::create_segment(SegmentId segment_id, SegmentWidth width, uint64_t nonce) {
+  PAIRSTORE_CHECK(get_free_segment_count() > 0 && !segments_.contains(segment_id));
+  std::vector<uint16_t> disk_indexes = choose_disks(width);
+  // Parity columns serve no reads, so every disk takes its turn at holding them.
+  std::ranges::rotate(disk_indexes, disk_indexes.begin() + (segment_id % disk_indexes.size()));
+  const auto column_count = static_cast<uint32_t>(disk_indexes.size());
+  SegmentDescriptor descriptor{.nonce = nonce,
+                               .data_column_count = column_count - geometry_.columns_per_shelf,
+                               .column_count = column_count};
+  for (size_t column = 0; column < column_count; ++column) {
+    descriptor.columns[column] = {.disk_index = disk_indexes[column],
+                                  .extent_index = allocator_.allocate_extent(disk_indexes[column])};
+  }
+  if (column_count < kShelfCount * geometry_.columns_per_shelf) {
+    record_probe("stripes.narrow_segment_created");
+  }
+  Segment& segment = insert_segment(segment_id, descriptor);
+  segment.is_open = true;
+  segment.writable_disks = disks_.get_usable_disks();
+}
+
+Status SegmentTable::restore_segment(SegmentId segment_id, const SegmentDescriptor& descriptor) {
+  const auto reserve_column = [&](const SegmentColumn& column) {
+    return column.valid_row_count <= descriptor.row_count && allocator_.reserve_extent(column);
+  };
+  if (segments_.contains(segment_id) || descriptor.column_count > kMaxColumnCount ||
+      descriptor.column_count <= geometry_.columns_per_shelf ||
+      descriptor.data_column_count != descriptor.column_count - geometry_.columns_per_shelf ||
+      descriptor.row_count > geometry_.rows_per_extent ||
+      !std::ranges::all_of(std::span(descriptor.columns).first(descriptor.column_count),
+                           reserve_column)) {
+    return make_error(ErrorCode::kCorruption,
+                      "segment {} does not fit the pool's disks, or overlaps another segment",
+                      segment_id);
+  }
+  insert_segment(segment_id, descriptor);
+  return {};
+}
+
+Segment& SegmentTable::insert_segment(SegmentId segment_id, const SegmentDescriptor& descriptor) {
+  const auto code = codes_.try_emplace(descriptor.column_count, descriptor.data_column_count,
+                                       descriptor.column_count);
+  const auto segment = std::make_shared<Segment>(
+      Segment{descriptor, segment_id, geometry_.rows_per_extent, &code.first->second});
+  for (size_t column = 0; column < descriptor.column_count; ++column) {
+    segment->disks[column] = &disks_.get_disk(descriptor.columns[column].disk_index);
+  }
+  segment->appended_row_count = descriptor.row_count;
+  apply_invalidations(*segment);
+  segments_.emplace(segment_id, segment);
+  handle_row_count_change();
+  return *segment;
+}
+
+void SegmentTable::delete_segment(SegmentId segment_id) {
+  Segment& segment = *get_segment(segment_id);
+  segment.is_deleted = true;
+  for (size_t column = 0; column < segment.column_count; ++column) {
+    allocator_.free_extent(segment.columns[column]);
+  }
+  segments_.erase(segment_id);
+  handle_row_count_change();
+}
+
+const SegmentPointer& SegmentTable::get_segment(SegmentId segment_id) const {
+  const auto entry = segments_.find(segment_id);
+  PAIRSTORE_CHECK(entry != segments_.end());
+  return entry->second;
+}
+
+SegmentPointer SegmentTable::find_next_segment(SegmentId min_id) const {
+  const auto entry = segments_.lower_bound(min_id);
+  return entry == segments_.end() ? nullptr : entry->second;
+}
+
+bool SegmentTable::needs_relocation(const Segment& segment) const {
+  const size_t full_column_count = kShelfCount * geometry_.columns_per_shelf;
+  const ColumnSet failed_columns = segment.select_columns(
+      [&](size_t column) { return segment.disks[column]->record.is_failed != 0; });
+  if (segment.column_count == full_column_count && failed_columns.none()) return false;
+  const DiskMask usable_disks = disks_.get_usable_disks();
+  const auto usable_count =
+      std::ranges::count_if(allocator_.choose_disks(usable_disks),
+                            [&](uint16_t disk_index) { return usable_disks[disk_index]; });
+  return std::cmp_equal(usable_count, full_column_count);
+}
+
+uint64_t SegmentTable::get_degraded_bytes() const {
+  if (degraded_bytes_) return *degraded_bytes_;
+  uint64_t total_bytes = 0;
+  for (const auto& [segment_id, segment] : segments_) {
+    uint32_t complete_row_count = segment->row_count;
+    for (size_t column = 0; column < segment->column_count; ++column) {
+      const bool is_usable = segment->disks[column]->is_usable();
+      complete_row_count =
+          std::min(complete_row_count, is_usable ? segment->columns[column].valid_row_count : 0);
+    }
+    total_bytes += segment->get_data_bytes(segment->row_count - complete_row_count);
+  }
+  return degraded_bytes_.emplace(total_bytes);
+}
+
+uint64_t SegmentTable::count_unprotected_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [segment_id, segment] : segments_) {
+    std::array<uint32_t, kMaxColumnCount> row_counts{};
+    for (size_t column = 0; column < segment->column_count; ++column) {
+      if (segment->disks[column]->record.is_failed != 0) continue;
+      row_counts[column] = segment->columns[column].valid_row_count;
+    }
+    std::ranges::sort(row_counts, std::greater());
+    total_bytes +=
+        segment->get_data_bytes(segment->row_count - row_counts[segment->data_column_count]);
+  }
+  return total_bytes;
+}
+
+}  // namespace pairstore::stripes

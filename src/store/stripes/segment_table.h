@@ -1,0 +1,58 @@
+#pragma once
+
+#include "store/stripes/extent_allocator.h"
+#include "store/stripes/segment.h"
+
+namespace pairstore::stripes {
+
+// The segments of a pool, their placement, and which of their columns are valid.
+class SegmentTable {
+ public:
+  using SegmentMap = absl::btree_map<SegmentId, SegmentPointer>;
+
+  explicit SegmentTable(const DiskTable& disks) : disks_(disks) {}
+
+  // Called once, before any other method.
+  void set_geometry(Geometry geometry);
+  [[nodiscard]] Geometry get_geometry() const { return geometry_; }
+  // Applies the additions and invalidations of disks in the DiskTable.
+  void handle_disk_change();
+
+  void create_segment(SegmentId segment_id, SegmentWidth width, uint64_t nonce);
+  Status restore_segment(SegmentId segment_id, const SegmentDescriptor& descriptor);
+  void delete_segment(SegmentId segment_id);
+
+  [[nodiscard]] const SegmentMap& get_segments() const { return segments_; }
+  // Requires that the segment exists.
+  [[nodiscard]] const SegmentPointer& get_segment(SegmentId segment_id) const;
+  // Returns the segment with the lowest ID that is at least min_id, or null.
+  [[nodiscard]] SegmentPointer find_next_segment(SegmentId min_id) const;
+
+  [[nodiscard]] uint32_t get_new_data_column_count(SegmentWidth width) const;
+  [[nodiscard]] size_t get_free_segment_count() const {
+    return allocator_.get_free_segment_count();
+  }
+  // True if the segment is narrow or uses a failed disk, and a new segment would be neither.
+  [[nodiscard]] bool needs_relocation(const Segment& segment) const;
+
+  // Returns the data in rows that lack a column. The result is cached.
+  [[nodiscard]] uint64_t get_degraded_bytes() const;
+  // Returns the data in rows that have no spare column, not even on an unavailable disk.
+  [[nodiscard]] uint64_t count_unprotected_bytes() const;
+  // Must follow every change of a segment's row_count or valid_row_count.
+  void handle_row_count_change() { degraded_bytes_.reset(); }
+
+ private:
+  [[nodiscard]] std::vector<uint16_t> choose_disks(SegmentWidth width) const;
+  Segment& insert_segment(SegmentId segment_id, const SegmentDescriptor& descriptor);
+  void apply_invalidations(Segment& segment) const;
+
+  const DiskTable& disks_;
+  Geometry geometry_;
+  ExtentAllocator allocator_;
+  std::map<uint32_t, ErasureCode> codes_;  // By column count.
+  SegmentMap segments_;
+  mutable std::optional<uint64_t> degraded_bytes_;
+};
+
+}  // namespace pairstore::stripes

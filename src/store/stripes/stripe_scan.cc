@@ -1,0 +1,184 @@
+#include "store/stripes/stripe_scan.h"
+
+#include "base/crc32c.h"
+#include "base/test_hooks.h"
+
+namespace pairstore::stripes {
+namespace {
+
+constexpr uint32_t kRowsPerYield = 16;
+
+Task<Status> write_cells(Disk& disk, uint64_t offset, ByteSpan data) {
+  Completion<Status> completion;
+  disk.queue.write(offset, std::array{data}, Durability::kVolatile, completion.make_callback());
+  co_return co_await completion;
+}
+
+}  // namespace
+
+StripeScan::StripeScan(Clock& clock, const SegmentPointer& segment, uint32_t first_row)
+    : clock_(clock),
+      segment_(*segment),
+      rows_(clock, segment, first_row,
+            std::min(first_row + segment->get_max_stripe_row_count(), segment->row_count)),
+      end_row_(first_row),
+      corrected_columns_(rows_.get_end_row() - first_row) {
+  for (size_t column = 0; column < segment_.column_count; ++column) {
+    initial_failure_counts_[column] = segment_.disks[column]->queue.get_failure_count();
+  }
+}
+
+Task<> StripeScan::read_columns(bool includes_failed_disks) {
+  while (true) {
+    const ColumnSet readable_columns = segment_.select_columns([&](size_t column) {
+      const Disk& disk = *segment_.disks[column];
+      return includes_failed_disks ? disk.state.is_available : disk.is_in_service();
+    });
+    const ColumnSet missing_columns =
+        readable_columns & ~rows_.get_loaded_columns() & ~rows_.get_unreadable_columns();
+    if (missing_columns.none()) co_return;
+    rows_.start_reads(missing_columns);
+    co_await rows_.wait_for_read(kTickInterval);
+    const ColumnSet failed_columns =
+        missing_columns & ~rows_.get_loaded_columns() & ~rows_.get_pending_columns();
+    if (failed_columns.any()) co_await sleep_for(clock_, kTickInterval);
+  }
+}
+
+Task<> StripeScan::verify_rows() {
+  co_await read_columns(/*includes_failed_disks=*/false);
+  co_await correct_rows();
+  if (lost_row_count_ == 0) co_return;
+  co_await read_columns(/*includes_failed_disks=*/true);
+  co_await correct_rows();
+}
+
+Task<> StripeScan::correct_rows() {
+  end_row_ = rows_.get_first_row();
+  lost_row_count_ = 0;
+  std::optional<StripeHeader> header;
+  for (uint32_t stripe_end_row = end_row_; end_row_ < rows_.get_end_row(); ++end_row_) {
+    if (end_row_ == stripe_end_row) {
+      // After a lost header, each row is tried as the start of the next stripe.
+      header = correct_header(end_row_);
+      stripe_end_row += header ? header->get_row_count(segment_) : 1;
+      if (stripe_end_row > rows_.get_end_row()) break;
+    }
+    if (header) {
+      correct_row(*header, end_row_);
+    } else {
+      ++lost_row_count_;
+    }
+    if ((end_row_ + 1) % kRowsPerYield == 0) co_await yield_to_event_loop(clock_);
+  }
+}
+
+bool StripeScan::correct_cell(size_t column, uint32_t row, CellVerifier is_correct) {
+  if (rows_.get_loaded_columns()[column] && is_correct(rows_.get_cells(column, row))) return true;
+  if (!rows_.reconstruct_cell(column, row, is_correct)) return false;
+  get_corrected_columns(row)[column] = true;
+  return true;
+}
+
+std::optional<StripeHeader> StripeScan::correct_header(uint32_t row) {
+  std::optional<StripeHeader> header;
+  correct_cell(0, row, [&](ByteSpan cell) {
+    header = parse_stripe_header(cell, segment_, row);
+    return header.has_value();
+  });
+  return header;
+}
+
+void StripeScan::correct_row(const StripeHeader& header, uint32_t row) {
+  bool is_lost = false;
+  for (size_t column = 0; column < segment_.data_column_count; ++column) {
+    const size_t cell_index = ((row - header.first_row) * segment_.data_column_count) + column;
+    if (cell_index == 0) continue;
+    is_lost |= !correct_cell(column, row, [&](ByteSpan cell) {
+      if (cell_index > header.entry_count) return is_all_zero(cell);
+      return compute_crc32c(cell) == header.entries[cell_index - 1].checksum;
+    });
+  }
+  if (is_lost) {
+    ++lost_row_count_;
+  } else {
+    correct_parity(row);
+  }
+}
+
+void StripeScan::correct_parity(uint32_t row) {
+  std::array<std::array<std::byte, kBlockSize>, kMaxColumnsPerShelf> parity;
+  ColumnPointers expected = rows_.get_row(row);
+  for (size_t column = segment_.data_column_count; column < segment_.column_count; ++column) {
+    expected[column] = parity[column - segment_.data_column_count].data();
+  }
+  segment_.code->encode_parity(expected, kBlockSize);
+  for (size_t column = segment_.data_column_count; column < segment_.column_count; ++column) {
+    std::byte* cell = rows_.get_cells(column, row).data();
+    if (rows_.get_loaded_columns()[column] &&
+        std::memcmp(cell, expected[column], kBlockSize) == 0) {
+      continue;
+    }
+    std::memcpy(cell, expected[column], kBlockSize);
+    get_corrected_columns(row)[column] = true;
+  }
+}
+
+ColumnSet& StripeScan::get_corrected_columns(uint32_t row) {
+  return corrected_columns_[row - rows_.get_first_row()];
+}
+
+bool StripeScan::is_conclusive() const {
+  return lost_row_count_ == 0 || rows_.get_awaited_columns().none();
+}
+
+uint32_t StripeScan::count_corrected_cells(size_t column) const {
+  return static_cast<uint32_t>(
+      std::ranges::count_if(std::span(corrected_columns_).first(end_row_ - rows_.get_first_row()),
+                            [column](ColumnSet columns) { return columns.test(column); }));
+}
+
+Task<ColumnSet> StripeScan::repair_columns() {
+  const ColumnSet examined_columns = rows_.get_loaded_columns() | rows_.get_unreadable_columns();
+  std::vector<Task<>> repairs;
+  for (size_t column = 0; column < segment_.column_count; ++column) {
+    if (examined_columns[column]) repairs.push_back(repair_column(column));
+  }
+  for (const Task<>& repair : repairs) co_await repair;
+  co_return repaired_columns_& segment_.select_columns([this](size_t column) {
+    return segment_.disks[column]->queue.get_failure_count() == initial_failure_counts_[column];
+  });
+}
+
+Task<> StripeScan::repair_column(size_t column) {
+  Disk& disk = *segment_.disks[column];
+  if (segment_.is_deleted || !disk.is_usable()) {
+    record_probe("stripes.repair_skipped");
+    co_return;
+  }
+  // All writes start before the first suspension, while the segment still owns the extent.
+  std::vector<Task<Status>> writes;
+  for (uint32_t row = rows_.get_first_row(); row < end_row_; ++row) {
+    const uint32_t first_row = row;
+    while (row < end_row_ && get_corrected_columns(row)[column]) ++row;
+    if (row == first_row) continue;
+    writes.push_back(write_cells(disk, segment_.get_disk_offset(column, first_row),
+                                 rows_.get_cells(column, first_row, row - first_row)));
+  }
+  for (const Task<Status>& write : writes) {
+    const Status status = co_await write;
+    if (!status) co_return;
+  }
+  // A cell of an invalid column can be correct but volatile, after an interrupted rebuild.
+  const bool is_valid = segment_.columns[column].valid_row_count >= end_row_;
+  if (!writes.empty() || !is_valid) {
+    Completion<Status> completion;
+    disk.queue.sync(completion.make_callback());
+    const Status status = co_await completion;
+    if (!status) co_return;
+  }
+  if (is_valid) disk.repaired_block_count += count_corrected_cells(column);
+  repaired_columns_[column] = true;
+}
+
+}  // namespace pairstore::stripes

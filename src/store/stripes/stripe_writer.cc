@@ -1,0 +1,215 @@
+#include "store/stripes/stripe_writer.h"
+
+#include "base/test_hooks.h"
+#include "protocol/shelf_protocol.h"
+
+namespace pairstore::stripes {
+namespace {
+
+static_assert(WriteWindow().get_max_write_size() <= kMaxDiskTransferSize);
+
+// Reads share the event loop, so one iteration stops sending after this many bytes.
+constexpr size_t kSendBytesPerIteration = 64 * kKiB;
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
+
+}  // namespace
+
+StripeWriter::StripeWriter(Clock& clock, const DiskTable& disks)
+    : clock_(clock),
+      disks_(disks),
+      progress_(clock),
+      send_timer_(clock.create_timer([this] { send_finished_groups(); })) {}
+
+Task<> StripeWriter::begin_checkpoint() {
+  if (disks_of_failed_attempt_ == disks_.get_usable_disks()) {
+    co_await sleep_for(clock_, kRetryDelay);
+  }
+  while (!disks_.has_write_quorum(disks_.get_usable_disks())) {
+    record_probe("stripes.checkpoint_waits_for_disks");
+    co_await progress_.wait();
+  }
+}
+
+size_t StripeWriter::append_blocks(const SegmentPointer& segment,
+                                   std::span<const BlockAppend> blocks,
+                                   std::vector<BlockPointer>& pointers) {
+  // A new segment accepts its first append in any case, so that the caller makes progress.
+  const bool is_current = segment->writable_disks == disks_.get_usable_disks();
+  if (!segment->is_open || (!is_current && segment->appended_row_count > 0)) {
+    finish_stripe(segment->id);
+    return 0;
+  }
+  size_t count = 0;
+  while (count < blocks.size()) {
+    StripeBuffer* stripe = get_open_stripe(segment);
+    if (stripe == nullptr) break;
+    count += stripe->append_blocks(blocks.subspan(count), pointers);
+    if (stripe->is_full()) finish_stripe(segment->id);
+  }
+  return count;
+}
+
+StripeBuffer* StripeWriter::get_open_stripe(const SegmentPointer& segment) {
+  if (const auto entry = open_stripes_.find(segment->id); entry != open_stripes_.end()) {
+    return entry->second.get();
+  }
+  if (!StripeBuffer::has_room_for_stripe(*segment)) return nullptr;
+  add_to_attempt(segment);
+  if (free_buffers_.empty()) free_buffers_.push_back(std::make_unique<StripeBuffer>());
+  const auto& stripe = open_stripes_[segment->id] = std::move(free_buffers_.back());
+  free_buffers_.pop_back();
+  stripe->start_stripe(segment);
+  return stripe.get();
+}
+
+void StripeWriter::add_to_attempt(const SegmentPointer& segment) {
+  if (!attempt_->segments.try_emplace(segment->id, segment).second) return;
+  size_t written_column_count = 0;
+  for (size_t column = 0; column < segment->column_count; ++column) {
+    if (!segment->is_column_written(column)) continue;
+    ++written_column_count;
+    attempt_->initial_failure_counts.try_emplace(segment->columns[column].disk_index,
+                                                 segment->disks[column]->queue.get_failure_count());
+  }
+  if (written_column_count < segment->data_column_count) {
+    record_result(*attempt_,
+                  make_error(ErrorCode::kUnavailable, "only {} disks of segment {} are available",
+                             written_column_count, segment->id));
+  }
+  check_written_disks();
+}
+
+void StripeWriter::finish_stripe(SegmentId segment_id) {
+  auto entry = open_stripes_.extract(segment_id);
+  if (entry.empty()) return;
+  StripeGroup& group = open_groups_[segment_id];
+  StripeBuffer& stripe = *group.emplace_back(std::move(entry.mapped()));
+  stripe.finish_stripe();
+
+  const Segment& segment = stripe.get_segment();
+  const uint64_t next_row_count = segment.appended_row_count + segment.get_max_stripe_row_count() -
+                                  group.front()->get_first_row();
+  if (next_row_count * kBlockSize > window_.get_max_write_size() ||
+      !StripeBuffer::has_room_for_stripe(segment)) {
+    finish_group(segment_id);
+  }
+}
+
+void StripeWriter::finish_group(SegmentId segment_id) {
+  for (const auto& stripe :
+       finished_groups_.emplace_back(std::move(open_groups_.extract(segment_id).mapped()))) {
+    attempt_->pending_bytes += stripe->get_column(0).size() * stripe->get_segment().column_count;
+  }
+  schedule_send();
+}
+
+bool StripeWriter::can_send() const {
+  // The columns of a failed attempt are discarded.
+  return !finished_groups_.empty() &&
+         (attempt_->in_flight_bytes < window_.get_size() || !attempt_->status);
+}
+
+void StripeWriter::schedule_send() {
+  if (can_send() && !send_timer_->is_pending()) send_timer_->start(kYieldDelay);
+}
+
+void StripeWriter::send_finished_groups() {
+  size_t sent_bytes = 0;
+  while (can_send() && sent_bytes < kSendBytesPerIteration) {
+    StripeGroup& group = finished_groups_.front();
+    sent_bytes += send_column(group, next_column_);
+    if (++next_column_ < group.front()->get_segment().column_count) continue;
+    next_column_ = 0;
+    std::ranges::move(group, std::back_inserter(free_buffers_));
+    finished_groups_.pop_front();
+    progress_.notify_all();
+  }
+  schedule_send();
+}
+
+size_t StripeWriter::send_column(const StripeGroup& group, size_t column) {
+  const Segment& segment = group.front()->get_segment();
+  std::vector<ByteSpan> parts;
+  for (const auto& stripe : group) parts.push_back(stripe->get_column(column));
+  const size_t size = get_total_size(parts);
+  if (!attempt_->status || segment.is_deleted || !segment.is_column_written(column)) {
+    attempt_->pending_bytes -= size;
+    return 0;
+  }
+  attempt_->in_flight_bytes += size;
+  segment.disks[column]->queue.write(
+      segment.get_disk_offset(column, group.front()->get_first_row()), parts, Durability::kVolatile,
+      [this, attempt = attempt_, size, start_time = clock_.get_time()](const Status& status) {
+        if (status) window_.record_write(clock_.get_time() - start_time);
+        attempt->pending_bytes -= size;
+        attempt->in_flight_bytes -= size;
+        record_result(*attempt, status);
+      });
+  return size;
+}
+
+void StripeWriter::record_result(Attempt& attempt, const Status& status) {
+  if (attempt.status) attempt.status = status;
+  schedule_send();
+  progress_.notify_all();
+}
+
+void StripeWriter::check_written_disks() {
+  for (const auto& [disk_index, failure_count] : attempt_->initial_failure_counts) {
+    const Disk& disk = disks_.get_disk(disk_index);
+    if (disk.is_usable() && disk.queue.get_failure_count() == failure_count) continue;
+    record_result(*attempt_,
+                  make_error(ErrorCode::kUnavailable, "disk {} failed or stalled before a sync",
+                             disks_.get_disk_name(disk_index)));
+  }
+}
+
+void StripeWriter::handle_disk_change() {
+  check_written_disks();
+  progress_.notify_all();
+}
+
+Task<> StripeWriter::wait_for_write_capacity() {
+  return wait_for_completions(window_.get_size() + kMaxStripeCellCount * kBlockSize);
+}
+
+Task<> StripeWriter::wait_for_completions(uint64_t max_pending_bytes) {
+  while (attempt_->status &&
+         (attempt_->pending_bytes > max_pending_bytes || attempt_->pending_sync_count > 0)) {
+    co_await progress_.wait();
+  }
+}
+
+Task<Status> StripeWriter::flush() {
+  while (!open_stripes_.empty()) finish_stripe(open_stripes_.begin()->first);
+  while (!open_groups_.empty()) finish_group(open_groups_.begin()->first);
+  co_await wait_for_completions(0);
+  for (const auto& [disk_index, failure_count] : attempt_->initial_failure_counts) {
+    if (!attempt_->status) break;
+    ++attempt_->pending_sync_count;
+    disks_.get_disk(disk_index).queue.sync([this, attempt = attempt_](const Status& status) {
+      --attempt->pending_sync_count;
+      record_result(*attempt, status);
+    });
+  }
+  co_await wait_for_completions(0);
+  check_written_disks();
+
+  const auto attempt = std::exchange(attempt_, std::make_shared<Attempt>());
+  finished_groups_.clear();
+  next_column_ = 0;
+  disks_of_failed_attempt_ = attempt->status ? DiskMask() : disks_.get_usable_disks();
+  for (const auto& [segment_id, segment] : attempt->segments) {
+    if (attempt->status) {
+      static_cast<SegmentDescriptor&>(*segment) = segment->get_flushed_descriptor();
+    } else {
+      record_probe("stripes.appends_rolled_back");
+      segment->appended_row_count = segment->row_count;
+      segment->is_open = false;
+    }
+  }
+  co_return attempt->status;
+}
+
+}  // namespace pairstore::stripes

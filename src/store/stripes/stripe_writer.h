@@ -1,0 +1,68 @@
+#pragma once
+
+#include "runtime/condition.h"
+#include "store/stripes/stripe_buffer.h"
+#include "store/stripes/write_window.h"
+
+namespace pairstore::stripes {
+
+// The write path. The methods have the contracts of those of SegmentArray.
+//
+// An attempt is everything from one flush() to the next. It succeeds only if every column that it
+// set out to write is durable, so a committed stripe never has less redundancy than was planned.
+class StripeWriter {
+ public:
+  StripeWriter(Clock& clock, const DiskTable& disks);
+
+  Task<> begin_checkpoint();
+  void set_urgency(double urgency) { window_.start_checkpoint(urgency); }
+  size_t append_blocks(const SegmentPointer& segment, std::span<const BlockAppend> blocks,
+                       std::vector<BlockPointer>& pointers);
+  void finish_stripe(SegmentId segment_id);
+  Task<> wait_for_write_capacity();
+  Task<Status> flush();
+  void handle_disk_change();
+
+ private:
+  // Consecutive stripes of one segment. Each of its columns is one write.
+  using StripeGroup = std::vector<std::unique_ptr<StripeBuffer>>;
+
+  struct Attempt {
+    std::map<SegmentId, SegmentPointer> segments;
+    std::map<size_t, uint64_t> initial_failure_counts;  // Of the disks written, by disk index.
+    uint64_t pending_bytes = 0;                         // Of finished groups, not yet acknowledged.
+    uint64_t in_flight_bytes = 0;  // The part of pending_bytes that has been sent.
+    size_t pending_sync_count = 0;
+    Status status;
+  };
+
+  // Returns null if the segment is full.
+  StripeBuffer* get_open_stripe(const SegmentPointer& segment);
+  void add_to_attempt(const SegmentPointer& segment);
+  void finish_group(SegmentId segment_id);
+  [[nodiscard]] bool can_send() const;
+  void schedule_send();
+  void send_finished_groups();
+  // Returns the bytes sent.
+  size_t send_column(const StripeGroup& group, size_t column);
+  void record_result(Attempt& attempt, const Status& status);
+  void check_written_disks();
+  Task<> wait_for_completions(uint64_t max_pending_bytes);
+
+  Clock& clock_;
+  const DiskTable& disks_;
+  Condition progress_;
+  WriteWindow window_;
+  // Callbacks keep a failed attempt alive.
+  std::shared_ptr<Attempt> attempt_ = std::make_shared<Attempt>();
+  // The disks that were usable when the previous attempt failed. Empty if it succeeded.
+  DiskMask disks_of_failed_attempt_;
+  std::map<SegmentId, std::unique_ptr<StripeBuffer>> open_stripes_;
+  std::map<SegmentId, StripeGroup> open_groups_;
+  std::deque<StripeGroup> finished_groups_;
+  size_t next_column_ = 0;  // Of the first finished group.
+  std::vector<std::unique_ptr<StripeBuffer>> free_buffers_;
+  std::unique_ptr<Timer> send_timer_;
+};
+
+}  // namespace pairstore::stripes

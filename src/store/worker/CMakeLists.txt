@@ -1,0 +1,1 @@
+pairstore_add_library(store_worker pairstore_store_log pairstore_shelf_client)

@@ -1,0 +1,208 @@
+#include "store/worker/store_proxy.h"
+
+#include "protocol/disks.pb.h"
+#include "store/log/log_store.h"
+#include "store/worker/delegated_sessions.h"
+
+namespace pairstore {
+namespace {
+
+template <typename T>
+using WithMap = std::pair<T, BlockMapState>;
+
+template <typename T>
+Task<WithMap<T>> attach_latest_map(const LogStore& store, Task<T> task) {
+  T result = co_await task;
+  co_return WithMap<T>(std::move(result), store.get_latest_map());
+}
+
+template <typename T>
+Task<> forward_result(Task<T> task, Callback<T> on_result) {
+  T result = co_await task;
+  on_result(std::move(result));
+}
+
+Task<> forward_completion(Task<> task, Callback<> on_complete) {
+  co_await task;
+  on_complete();
+}
+
+}  // namespace
+
+struct StoreProxy::Backend {
+  DelegatedSessions disks;
+  std::optional<LogStore> store;
+  std::list<Task<>> tasks;
+};
+
+StoreProxy::StoreProxy(StoreWorker& worker, ShelfReservation& reservation,
+                       StoreEnvironment environment)
+    : worker_(worker),
+      loop_(worker.get_loop()),
+      reservation_(reservation),
+      environment_(std::move(environment)) {
+  loop_.post_to_worker([this, epoch = reservation.get_epoch()] { create_backend(epoch); });
+  handle_disk_state_change();
+}
+
+StoreProxy::~StoreProxy() { close(); }
+
+void StoreProxy::close() {
+  if (!lifetime_) return;
+  loop_.run_on_worker([this] {
+    backend_->tasks.clear();
+    worker_.get_state().cache_release_task = backend_->store->release_caches();
+    backend_.reset();
+  });
+  lifetime_.reset();
+  commit_task_ = {};
+}
+
+void StoreProxy::create_backend(Epoch epoch) {
+  DelegatedSessions::Callbacks callbacks{
+      .on_disk_state_change = [this] { backend_->store->handle_disk_state_change(); },
+      .on_session_failure =
+          [this](size_t shelf_index, uint64_t token, const Error& cause) {
+            post_to_pool_loop([=, this] { reservation_.end_session(shelf_index, token, cause); });
+          },
+      .on_conflict =
+          [this](const Error& error) {
+            post_to_pool_loop([this, error] { reservation_.handle_reservation_conflict(error); });
+          }};
+  // NOLINTNEXTLINE(modernize-make-unique): it cannot take designated initializers.
+  backend_.reset(new Backend{.disks = {worker_.get_state().shelves, epoch, std::move(callbacks)}});
+  backend_->store.emplace(StoreEnvironment{
+      .runtime = loop_.get_runtime(),
+      .disks = backend_->disks,
+      .pool = environment_.pool,
+      .logger = environment_.logger,
+      .request_checkpoint =
+          [this] { post_to_pool_loop([this] { environment_.request_checkpoint(); }); },
+      .commit_root = std::bind_front(&StoreProxy::commit_root, this)});
+}
+
+void StoreProxy::post_to_pool_loop(Callback<> callback) const {
+  loop_.post_to_parent(
+      [lifetime = std::weak_ptr(lifetime_), callback = std::move(callback)]() mutable {
+        if (!lifetime.expired()) callback();
+      });
+}
+
+template <typename T>
+Callback<T> StoreProxy::bind_to_pool_loop(Callback<T> callback) const {
+  return [this, callback = std::move(callback)](T value) mutable {
+    post_to_pool_loop([callback = std::move(callback), value = std::move(value)]() mutable {
+      callback(std::move(value));
+    });
+  };
+}
+
+template <typename T>
+Task<T> StoreProxy::run_task(std::function<Task<T>(LogStore&)> start_task) {
+  Completion<T> completion;
+  loop_.post_to_worker([this, start_task = std::move(start_task),
+                        on_result = bind_to_pool_loop(completion.make_callback())]() mutable {
+    backend_->tasks.remove_if([](const Task<>& task) { return !task.is_running(); });
+    backend_->tasks.push_back(forward_result(start_task(*backend_->store), std::move(on_result)));
+  });
+  co_return co_await completion;
+}
+
+template <std::invocable<LogStore&> Function>
+auto StoreProxy::call_store(Function function) const {
+  std::invoke_result_t<Function, LogStore&> result;
+  loop_.run_on_worker([&] { result = std::invoke(function, *backend_->store); });
+  return result;
+}
+
+Task<> StoreProxy::commit_root(std::string root) {
+  Completion<std::monostate> completion;
+  Callback<> on_commit = [this, resume = completion.make_callback()]() mutable {
+    loop_.post_to_worker(std::bind_front(std::move(resume), std::monostate()));
+  };
+  post_to_pool_loop([this, root = std::move(root), on_commit = std::move(on_commit)]() mutable {
+    commit_task_ =
+        forward_completion(environment_.commit_root(std::move(root)), std::move(on_commit));
+  });
+  co_await completion;
+}
+
+Task<Status> StoreProxy::open(std::string root) {
+  const auto task = run_task<WithMap<Status>>(
+      [root](LogStore& store) { return attach_latest_map(store, store.open(root)); });
+  WithMap<Status> result = co_await task;
+  confirmed_map_ = std::move(result.second);
+  co_return result.first;
+}
+
+Task<Result<Bytes>> StoreProxy::read_metadata() {
+  return run_task<Result<Bytes>>(&LogStore::read_metadata);
+}
+
+void StoreProxy::read_blocks(BlockRange range, MutableByteSpan destination,
+                             Callback<Status> on_complete) {
+  loop_.post_to_worker(
+      [this, range, destination, on_result = bind_to_pool_loop(std::move(on_complete))]() mutable {
+        loop_.get_runtime().request_polling();
+        backend_->store->read_blocks(range, destination, std::move(on_result));
+      });
+}
+
+Task<Result<std::vector<BlockRange>>> StoreProxy::find_allocated_ranges(BlockRange range) {
+  return run_task<Result<std::vector<BlockRange>>>(
+      [range](LogStore& store) { return store.find_allocated_ranges(range); });
+}
+
+Task<Result<VolumeDifference>> StoreProxy::compare_volumes(BlockRange range, VolumeId base_id) {
+  return run_task<Result<VolumeDifference>>(
+      [range, base_id](LogStore& store) { return store.compare_volumes(range, base_id); });
+}
+
+Task<Result<std::string>> StoreProxy::write_checkpoint(const CheckpointBatch& batch) {
+  const auto task = run_task<WithMap<Result<std::string>>>([&batch](LogStore& store) {
+    return attach_latest_map(store, store.write_checkpoint(batch));
+  });
+  WithMap<Result<std::string>> result = co_await task;
+  unconfirmed_map_ = std::move(result.second);
+  co_return result.first;
+}
+
+void StoreProxy::confirm_checkpoint() {
+  confirmed_map_ = std::exchange(unconfirmed_map_, {});
+  loop_.post_to_worker([this] { backend_->store->confirm_checkpoint(); });
+}
+
+void StoreProxy::handle_disk_state_change() {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    loop_.post_to_worker([this, index, session = reservation_.get_session(index)]() mutable {
+      backend_->disks.set_session(index, std::move(session));
+    });
+  }
+}
+
+uint64_t StoreProxy::get_used_bytes() const { return confirmed_map_.used_blocks * kBlockSize; }
+
+uint64_t StoreProxy::get_volume_used_bytes(VolumeId volume_id) const {
+  return confirmed_map_.get_mapped_blocks(volume_id) * kBlockSize;
+}
+
+StoreUsage StoreProxy::get_usage() const { return call_store(&LogStore::get_usage); }
+
+std::string StoreProxy::get_checkpoint_obstacle() const {
+  return call_store(&LogStore::get_checkpoint_obstacle);
+}
+
+proto::RedundancyStatus StoreProxy::get_redundancy_status() const {
+  return call_store(
+      [](LogStore& store) { return store.get_disk_manager().get_redundancy_status(); });
+}
+
+Status StoreProxy::fail_disk(DiskAddress disk) {
+  return call_store([disk](LogStore& store) { return store.get_disk_manager().fail_disk(disk); });
+}
+
+void StoreProxy::start_scrub() {
+  loop_.run_on_worker([this] { backend_->store->get_disk_manager().start_scrub(); });
+}
+
+}  // namespace pairstore

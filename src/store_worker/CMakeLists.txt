@@ -1,1 +1,0 @@
-pairstore_add_library(store_worker pairstore_log_store pairstore_shelf_client)

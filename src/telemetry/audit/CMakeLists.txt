@@ -1,0 +1,1 @@
+pairstore_add_library(telemetry_audit pairstore_protocol_api absl::time)

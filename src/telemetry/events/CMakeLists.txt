@@ -1,0 +1,1 @@
+pairstore_add_library(telemetry_events pairstore_protocol)

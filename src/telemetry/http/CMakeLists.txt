@@ -1,0 +1,2 @@
+pairstore_add_library(telemetry_http pairstore_runtime_linux Boost::headers)
+target_compile_definitions(pairstore_telemetry_http PRIVATE BOOST_BEAST_USE_STD_STRING_VIEW)

@@ -1,0 +1,145 @@
+#include "telemetry/metrics/node_metrics.h"
+
+#include "protocol/disk_health.h"
+#include "protocol/latency_buckets.h"
+#include "store/disk_manager.h"
+
+namespace pairstore {
+namespace {
+
+prometheus::ClientMetric::Histogram convert_histogram(const proto::ReplyStatistics& replies) {
+  prometheus::ClientMetric::Histogram histogram;
+  histogram.sample_sum = to_seconds(Duration(replies.latency_nanoseconds()));
+  for (const uint64_t count : replies.latency_bucket_counts()) {
+    histogram.sample_count += count;
+    histogram.bucket.push_back(
+        {histogram.sample_count, get_latency_bound_seconds(histogram.bucket.size())});
+  }
+  return histogram;
+}
+
+void add_request_metrics(const proto::PoolLoad& load, MetricSet& metrics) {
+  for (const auto& [operation, replies] :
+       {std::pair("read", &load.read_replies()), std::pair("write", &load.write_replies()),
+        std::pair("zero", &load.zero_replies())}) {
+    const MetricLabels labels{{"operation", operation}};
+    const auto histogram = convert_histogram(*replies);
+    metrics.add_counter("pool_requests_total", "Host requests answered.", histogram.sample_count,
+                        labels);
+    metrics.add_counter("pool_request_errors_total", "Host requests answered with an error.",
+                        replies->error_count(), labels);
+    metrics.add_histogram("pool_request_duration_seconds",
+                          "Time from a request's arrival at the controller to its reply.",
+                          histogram, labels);
+  }
+  metrics.add_counter("pool_read_bytes_total", "Length of host reads.", load.read_bytes());
+  metrics.add_counter("pool_written_bytes_total", "Length of host writes.", load.write_bytes());
+  metrics.add_counter("loop_busy_seconds_total", "Time that the event loop spent on events.",
+                      to_seconds(Duration(load.busy_nanoseconds())));
+}
+
+void add_disk_metrics(const PoolLocator& pool, const proto::RedundancyStatus& redundancy,
+                      MetricSet& metrics) {
+  for (const proto::DataDiskStatus& disk : redundancy.disks()) {
+    const DiskAddress address{static_cast<uint16_t>(disk.shelf_index()),
+                              static_cast<uint16_t>(disk.slot_index())};
+    const MetricLabels labels{{"disk", get_data_disk_name(pool, address)}};
+    metrics.add_gauge("disk_in_service", "0 if the data disk is failed, suspended or unavailable.",
+                      is_disk_in_service(disk), labels);
+    metrics.add_gauge("disk_missing_bytes", "Contents of the data disk that must be rebuilt.",
+                      disk.missing_bytes(), labels);
+    metrics.add_counter("disk_repaired_blocks_total", "Corrupt or unreadable blocks rewritten.",
+                        disk.repaired_block_count(), labels);
+  }
+  for (const auto& [task, progress] :
+       {std::pair("rebuild", &redundancy.rebuild()), std::pair("scrub", &redundancy.scrub())}) {
+    metrics.add_gauge("pool_task_size_bytes", "Size of the running rebuild or scrub, or 0.",
+                      progress->total_bytes(), {{"task", task}});
+    metrics.add_gauge("pool_task_completed_bytes", "Progress of the running rebuild or scrub.",
+                      progress->completed_bytes(), {{"task", task}});
+  }
+  metrics.add_gauge("pool_unprotected_bytes", "Data that one more disk loss would destroy.",
+                    redundancy.unprotected_bytes());
+  metrics.add_gauge("pool_lost_rows", "Stripe rows that the last scrub could not repair.",
+                    redundancy.lost_row_count());
+}
+
+void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
+                       MetricSet& metrics) {
+  const proto::MailboxRecord& record = status.record();
+  metrics.add_gauge("pool_epoch", "Reservation epoch, which each takeover raises.", record.epoch());
+  metrics.add_gauge("pool_on_home_owner", "1 if the pool's home owner serves it.",
+                    record.current_owner() == record.home_owner());
+  for (const auto& [name, state] : {std::pair("in_sync", proto::MIRROR_STATE_IN_SYNC),
+                                    std::pair("resyncing", proto::MIRROR_STATE_RESYNCING),
+                                    std::pair("stale", proto::MIRROR_STATE_STALE)}) {
+    metrics.add_gauge("pool_mirror_state", "1 for the current state of the journal mirror.",
+                      record.mirror_state() == state, {{"state", name}});
+  }
+  metrics.add_gauge("pool_journal_used_bytes", "Journal records that await a checkpoint.",
+                    status.journal_used_bytes());
+  metrics.add_gauge("pool_journal_size_bytes", "Capacity of the pool's journal.",
+                    status.journal_size_bytes());
+  metrics.add_gauge("pool_checkpoint_blocked", "1 if no checkpoint can be written.",
+                    !status.checkpoint_obstacle().empty());
+  metrics.add_gauge("pool_used_bytes", "Stored data, as of the last checkpoint.",
+                    status.used_bytes());
+  metrics.add_gauge("pool_capacity_bytes", "Usable capacity.", pool.get_pool().capacity_bytes);
+  metrics.add_gauge("pool_degraded_bytes", "Data with less than its full redundancy.",
+                    status.degraded_bytes());
+  metrics.add_gauge("pool_sessions", "Open host sessions.", status.session_count());
+  metrics.add_counter("pool_duplicate_requests_total", "Resent requests that were not reapplied.",
+                      status.duplicate_request_count());
+  add_disk_metrics(pool, status.redundancy(), metrics);
+}
+
+}  // namespace
+
+MetricLabels make_pool_labels(const std::string& node_name, const PoolLocator& pool) {
+  return {{"node", node_name}, {"pair", pool.get_pair().name}, {"pool", pool.get_pool().name}};
+}
+
+void add_controller_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
+                            MetricSet& metrics) {
+  metrics.add_gauge("pool_serving", "1 if this controller serves the pool.", status.is_serving());
+  metrics.add_gauge("pool_takeover_ready", "1 if this controller could take the pool over now.",
+                    !status.is_serving() && status.takeover_obstacle().empty());
+  metrics.add_gauge("pool_link_up", "1 if the partner's link heartbeats arrive.",
+                    status.is_link_up());
+  metrics.add_gauge("pool_partner_watchdog_up", "1 if the partner's watchdog reports.",
+                    status.is_partner_watchdog_up());
+  for (int index = 0; index < status.shelves_size(); ++index) {
+    metrics.add_gauge("pool_shelf_up", "1 if the shelf is reachable and needs no repair.",
+                      status.shelves(index) == proto::PoolStatus::SHELF_STATE_UP,
+                      {{"shelf", pool.get_pair().shelves[index].name}});
+  }
+  add_request_metrics(status.load(), metrics);
+  if (status.is_serving()) add_owner_metrics(pool, status, metrics);
+}
+
+void add_shelf_metrics(const ShelfStatistics& statistics, MetricSet& metrics) {
+  metrics.add_gauge("shelf_reservation_epoch", "Epoch under which the disks are reserved.",
+                    statistics.reserved_epoch);
+  metrics.add_gauge("shelf_failed_disks", "Unusable mailbox, log and data disks.",
+                    statistics.failed_disk_count);
+  metrics.add_counter("shelf_requests_total", "Requests answered, including heartbeats.",
+                      statistics.reply_count);
+  metrics.add_counter("shelf_request_errors_total", "Requests that failed or were fenced.",
+                      statistics.error_count);
+  metrics.add_counter("shelf_read_bytes_total", "Length of disk reads.", statistics.read_bytes);
+  metrics.add_counter("shelf_written_bytes_total", "Length of disk writes.",
+                      statistics.written_bytes);
+}
+
+void add_watchdog_metrics(const proto::WatchdogReport& report, MetricSet& metrics) {
+  using Report = proto::WatchdogReport;
+  for (const auto& [name, state] :
+       {std::pair("unknown", Report::STATE_UNKNOWN), std::pair("running", Report::STATE_RUNNING),
+        std::pair("hung", Report::STATE_HUNG), std::pair("exited", Report::STATE_EXITED)}) {
+    metrics.add_gauge("watchdog_controller_state", "1 for the observed state of the controller.",
+                      report.state() == state,
+                      {{"controller", report.controller()}, {"state", name}});
+  }
+}
+
+}  // namespace pairstore

@@ -1,1 +1,0 @@
-pairstore_add_library(tls pairstore_config OpenSSL::SSL)

@@ -1,1 +1,0 @@
-pairstore_add_library(uring pairstore_io pairstore_tls PkgConfig::uring Threads::Threads)

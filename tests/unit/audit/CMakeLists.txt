@@ -1,1 +1,0 @@
-pairstore_add_test(audit pairstore_audit pairstore_uring)

@@ -1,1 +1,0 @@
-pairstore_add_test(buffered_tree pairstore_buffered_tree pairstore_store_support)

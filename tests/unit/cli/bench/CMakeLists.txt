@@ -1,0 +1,1 @@
+pairstore_add_test(load pairstore_cli_bench pairstore_linearizability)

@@ -1,1 +1,0 @@
-pairstore_add_test(client pairstore_client pairstore_simulated_runtime)

@@ -1,1 +1,0 @@
-pairstore_add_test(encryption pairstore_encryption pairstore_uring)

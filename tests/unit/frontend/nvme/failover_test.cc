@@ -1,0 +1,146 @@
+#include "unit/frontend/nvme/nvme_fixture.h"
+
+namespace pairstore::nvme {
+namespace {
+
+using std::chrono::seconds;
+using enum StatusCode;
+
+// In the tests of late writes, the host abandons the write of '1' and its path, retries the write
+// on another path, and then writes '2'.
+class NvmeFailoverTest : public NvmeFixture {
+ protected:
+  void retry_and_overwrite(const Path& path) {
+    EXPECT_EQ(write_block(path, '1'), kSuccess);
+    EXPECT_EQ(write_block(path, '2'), kSuccess);
+  }
+
+  void expect_later_write_remains() {
+    world_.run_for(seconds(10));
+    EXPECT_EQ(read_block_natively(), '2');
+  }
+
+  Path home_ = connect_path(0);
+  Path partner_ = connect_path(1);
+};
+
+TEST_F(NvmeFailoverTest, OnlyTheOwnerIsOptimizedAndServes) {
+  const auto read_ana_state = [this](const Path& path) {
+    return read_field<uint8_t>(
+        execute_command(*path.admin, make_get_log(LogPage::kAna, 4, 32)).data);
+  };
+  EXPECT_EQ(read_ana_state(home_), 1);
+  EXPECT_EQ(read_ana_state(partner_), 3);
+  EXPECT_NE(home_.controller_id, partner_.controller_id);
+  EXPECT_EQ(write_block(home_, 'a'), kSuccess);
+  EXPECT_EQ(write_block(partner_, 'b'), kAnaInaccessible);
+  EXPECT_EQ(read_block_natively(), 'a');
+}
+
+TEST_F(NvmeFailoverTest, HandoverKeepsConnectionsAndRefusesUnexecutedCommands) {
+  limit_request_rate(1);
+  ASSERT_TRUE(cluster_.wait_until_healthy());
+  ASSERT_EQ(write_block(home_, 'a'), kSuccess);
+  const uint16_t write_id = submit_write(home_, 'b');
+  const uint16_t deallocate_id = home_.io->submit_command(
+      make_deallocate(kVolumeId, {{.sector_count = 1}, {.sector_count = 2}}));
+  hand_over(0);
+  EXPECT_EQ(wait_for_response(*home_.io, write_id).status, kAnaInaccessible);
+  EXPECT_EQ(wait_for_response(*home_.io, deallocate_id).status, kAnaInaccessible);
+  EXPECT_EQ(read_block_natively(), 'a');
+  acknowledge_event(home_, kAnaEvent);
+  acknowledge_event(partner_, kAnaEvent);
+  EXPECT_EQ(write_block(partner_, 'b'), kSuccess);
+
+  hand_over(1);
+  const uint16_t early_id = submit_write(home_, 'c');
+  acknowledge_event(home_, kAnaEvent);
+  EXPECT_EQ(wait_for_response(*home_.io, early_id).status, kSuccess);
+  EXPECT_EQ(read_block_natively(), 'c');
+}
+
+TEST_F(NvmeFailoverTest, PartnerServesAcknowledgedWritesAfterACrash) {
+  ASSERT_EQ(write_block(home_, 'a'), kSuccess);
+  cluster_.get_controller(0).kill();
+  acknowledge_event(partner_, kAnaEvent);
+  EXPECT_EQ(
+      execute_command(*partner_.io, make_block_command(Opcode::kRead, kVolumeId, 0, kBlockSize))
+          .data,
+      Bytes(kBlockSize, std::byte{'a'}));
+}
+
+TEST_F(NvmeFailoverTest, LateWriteAfterAReconnectToTheSameController) {
+  retry_and_overwrite(connect_path(0));
+  EXPECT_EQ(write_block(home_, '1'), kConnectionClosed);
+  expect_later_write_remains();
+}
+
+TEST_F(NvmeFailoverTest, WriteThatWaitsInThePoolEndsWithItsAssociation) {
+  limit_request_rate(1);
+  ASSERT_EQ(write_block(home_, '2'), kSuccess);
+  submit_write(home_, '1');
+  world_.run_for(std::chrono::milliseconds(10));
+  const Path path = connect_path(0);
+  expect_later_write_remains();
+}
+
+TEST_F(NvmeFailoverTest, LateWriteAfterAPlannedTakeoverAndGiveback) {
+  hand_over(0);
+  acknowledge_event(partner_, kAnaEvent);
+  retry_and_overwrite(partner_);
+  hand_over(1);
+
+  // All that the host could have sent before the giveback is delayed together with the write.
+  acknowledge_event(home_, kAnaEvent);
+  home_.admin->submit_command(make_get_log(LogPage::kAna, kBlockSize));
+  home_.admin->submit_command({{.opcode = Opcode::kKeepAlive}});
+  const uint16_t late_id = submit_write(home_, '1');
+  expect_later_write_remains();
+
+  const Path path = connect_path(0);
+  EXPECT_EQ(wait_for_response(*home_.io, late_id).status, kConnectionClosed);
+  expect_later_write_remains();
+  EXPECT_EQ(write_block(path, '3'), kSuccess);
+}
+
+TEST_F(NvmeFailoverTest, LateWriteOnAFrozenOwnerThatGetsThePoolBack) {
+  ASSERT_EQ(write_block(home_, '0'), kSuccess);
+  cluster_.get_controller(0).get_process().freeze();
+  const uint16_t late_id = submit_write(home_, '1');
+  acknowledge_event(partner_, kAnaEvent);
+  retry_and_overwrite(partner_);
+  cluster_.get_controller(0).get_process().resume();
+  EXPECT_EQ(wait_for_response(*home_.io, late_id).status, kConnectionClosed);
+  hand_over(1);
+  expect_later_write_remains();
+}
+
+TEST_F(NvmeFailoverTest, StaleMirrorReportsNoSizeAndAcceptsNoHost) {
+  const Capsule identify = make_identify(IdentifyType::kNamespace, kVolumeId);
+  cluster_.set_pair_link_cut(true);
+  world_.run_for(seconds(5));
+  EXPECT_EQ(execute_command(*partner_.admin, identify).status, kInternalPathError);
+  EXPECT_EQ(execute_command(*open_queue(1), make_connect(make_connect_options(host_))).status,
+            kControllerBusy);
+  EXPECT_EQ(write_block(home_, 'a'), kSuccess);
+
+  cluster_.set_pair_link_cut(false);
+  acknowledge_event(partner_, kNamespaceEvent);
+  EXPECT_EQ(execute_command(*partner_.admin, identify).status, kSuccess);
+}
+
+TEST_F(NvmeFailoverTest, PoolMovesToTheOnlyControllerThatHostsReach) {
+  for (simulation::Machine& machine : world_.get_machines()) {
+    if (machine.get_name() == "administrator") machine.power_off();
+  }
+  home_ = {};
+  acknowledge_event(partner_, kAnaEvent);
+  EXPECT_EQ(write_block(partner_, 'a'), kSuccess);
+  world_.run_for(seconds(5));
+  const Status giveback = world_.run_task(cluster_.hand_over(1));
+  ASSERT_FALSE(giveback);
+  EXPECT_THAT(giveback.error().message, testing::HasSubstr("none of the attached hosts"));
+}
+
+}  // namespace
+}  // namespace pairstore::nvme

@@ -1,0 +1,1 @@
+pairstore_add_test(watchdog pairstore_ha_watchdog pairstore_cli_dev pairstore_simulated_runtime)

@@ -1,0 +1,1 @@
+pairstore_add_test(client pairstore_host_client pairstore_simulated_runtime)

@@ -1,0 +1,317 @@
+#include "host/client/pool_client.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/host/client/scripted_controller.h"
+#include "unit/host/client/simulated_loop_test.h"
+
+namespace pairstore {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+using Request = ScriptedController::Request;
+using enum ErrorCode;
+
+constexpr ClientId kClientId = 7;
+
+auto get_request_id(const Request& request) {
+  return std::pair(request.header.client_id, request.header.sequence_number);
+}
+
+class PoolClientTest : public SimulatedLoopTest {
+ protected:
+  PoolClientTest() {
+    start_controller(0);
+    start_controller(1);
+    announce_owner(0, 1);
+  }
+
+  void start_controller(size_t index, const std::string& secret = "secret") {
+    Endpoint endpoint = get_controller_endpoint(pool_, index);
+    endpoint.secret = secret;
+    controllers_[index].emplace(runtime_, endpoint);
+  }
+
+  void announce_owner(size_t index, Epoch epoch, Lsn last_lsn = 0) {
+    controllers_[index]->set_announcement(ScriptedController::make_ownership(epoch, last_lsn));
+    deliver_messages();
+  }
+
+  void create_client(const PoolClientOptions& options = {}) {
+    client_ = create_pool_client(runtime_, pool_, options);
+  }
+
+  void open_session(const PoolClientOptions& options = {}) {
+    create_client(options);
+    auto task = client_->open_session();
+    take_request().grant_session(kClientId);
+    ASSERT_TRUE(run_task(std::move(task)));
+  }
+
+  Request take_request(size_t controller_index = 0) {
+    const Request request = get_requests(controller_index).at(0);
+    controllers_[controller_index]->requests.pop_front();
+    return request;
+  }
+
+  const std::deque<Request>& get_requests(size_t controller_index = 0) {
+    deliver_messages();
+    return controllers_[controller_index]->requests;
+  }
+
+  const std::vector<ErrorCode>& get_results() {
+    deliver_messages();
+    return results_;
+  }
+
+  void start_write(uint64_t offset = 0) {
+    client_->write(1, offset, view_as_bytes(sector_), make_result_recorder());
+  }
+  void start_read() {
+    client_->read(1, 0, std::as_writable_bytes(std::span(sector_)), make_result_recorder());
+  }
+
+  Callback<Status> make_result_recorder() {
+    return [this](const Status& status) {
+      results_.push_back(status ? kOk : status.error().code);
+      if (!status) error_message_ = status.error().message;
+    };
+  }
+
+  ClusterConfig cluster_ = make_pair_config();
+  PoolLocator pool_{.cluster = &cluster_};
+  std::array<std::optional<ScriptedController>, kControllerCount> controllers_;
+  std::string sector_ = std::string(kSectorSize, 'w');
+  std::vector<ErrorCode> results_;
+  std::string error_message_;
+  std::unique_ptr<PoolClient> client_;
+};
+
+TEST_F(PoolClientTest, ResendsUnansweredRequestsInOrderToANewOwner) {
+  open_session();
+  for (const uint64_t offset : {0, 512, 1024}) start_write(offset);
+  const Request first = take_request();
+  take_request().send_reply();
+  const Request third = take_request();
+
+  announce_owner(1, 2);
+  for (const Request& original : {first, third}) {
+    const Request resent = take_request(1);
+    EXPECT_EQ(get_request_id(resent), get_request_id(original));
+    EXPECT_EQ(resent.header.first_unanswered, first.header.sequence_number);
+    EXPECT_EQ(resent.payload, sector_);
+    original.send_reply();
+    resent.send_reply();
+  }
+  EXPECT_THAT(get_results(), ElementsAre(kOk, kOk, kOk));
+  EXPECT_EQ(client_->get_statistics().resend_count, 2);
+}
+
+TEST_F(PoolClientTest, ResendsAfterAReconnectANewEpochAndARetryableReply) {
+  open_session();
+  start_write();
+  const Request original = take_request();
+  controllers_[0]->hosts.clear();
+  EXPECT_EQ(get_request_id(take_request()), get_request_id(original));
+  announce_owner(0, 2);
+  take_request().send_reply(kUnavailable);
+  const Request retried = take_request();
+  EXPECT_EQ(get_request_id(retried), get_request_id(original));
+  retried.send_reply();
+  EXPECT_THAT(get_results(), ElementsAre(kOk));
+}
+
+TEST_F(PoolClientTest, WaitsRatherThanUseAnOwnerWithALowerEpoch) {
+  open_session();
+  announce_owner(1, 2);
+  controllers_[1].reset();
+  start_write();
+  run_for(10min);
+  EXPECT_THAT(get_requests(0), IsEmpty());
+  EXPECT_THAT(get_results(), IsEmpty());
+}
+
+TEST_F(PoolClientTest, SkipsTheReconnectBackoffWhenTheOwnerStopsServing) {
+  open_session();
+  start_write();
+  for (Epoch epoch = 2; epoch < 20; epoch += 2) {
+    controllers_[1].reset();
+    announce_owner(0, epoch);
+    run_for(1s);
+    start_controller(1);
+    controllers_[1]->set_announcement(ScriptedController::make_ownership(epoch + 1));
+    controllers_[0]->set_announcement({});
+    EXPECT_THAT(get_requests(1), SizeIs(1));
+  }
+}
+
+TEST_F(PoolClientTest, SendsKeepalivesToBothControllers) {
+  open_session();
+  run_for(cluster_.settings.detection.host_timeout);
+  for (const auto& controller : controllers_) {
+    EXPECT_EQ(controller->keepalive_client_ids, std::vector(4, kClientId));
+  }
+}
+
+TEST_F(PoolClientTest, FencesEarlierSessionsBeforeTheFirstRead) {
+  create_client({.instance_name = "gateway"});
+  EXPECT_THAT(get_requests(), IsEmpty());
+  start_read();
+  take_request().grant_session(kClientId);
+  const Request fence = take_request();
+  EXPECT_TRUE(fence.parse_payload<proto::Command>().has_fence_earlier_sessions());
+  EXPECT_THAT(get_requests(), IsEmpty());
+  fence.send_reply();
+  EXPECT_EQ(take_request().header.opcode, HostOpcode::kRead);
+}
+
+TEST_F(PoolClientTest, BeingFencedIsPermanent) {
+  open_session();
+  start_write();
+  start_write();
+  take_request().send_reply(kFenced);
+  EXPECT_THAT(get_results(), ElementsAre(kFenced, kFenced));
+  start_read();
+  EXPECT_THAT(get_results(), ElementsAre(kFenced, kFenced, kFenced));
+}
+
+TEST_F(PoolClientTest, RepeatsOnlyCertainlyUnappliedRequestsAfterSessionExpiry) {
+  open_session();
+  start_write();
+  start_read();
+  announce_owner(1, 2);
+  start_write(512);
+  for (int count = 0; count < 3; ++count) take_request(1).send_reply(kSessionExpired);
+  EXPECT_THAT(get_results(), ElementsAre(kSessionExpired));
+  EXPECT_THAT(error_message_, HasSubstr("may or may not have been applied"));
+
+  const Request open = take_request(1);
+  EXPECT_EQ(open.parse_payload<proto::OpenSession>().expired_client_id(), kClientId);
+  open.grant_session(kClientId + 1);
+  EXPECT_EQ(take_request(1).header.opcode, HostOpcode::kRead);
+  const Request write = take_request(1);
+  EXPECT_EQ(write.header.client_id, kClientId + 1);
+  EXPECT_EQ(write.header.offset, 512);
+  EXPECT_THAT(get_requests(1), IsEmpty());
+}
+
+TEST_F(PoolClientTest, RefusesAnEpochThatIsBehindACommittedLsn) {
+  open_session();
+  start_write();
+  take_request().send_reply(kOk, "", /*committed_lsn=*/100);
+  deliver_messages();
+  start_write();
+  announce_owner(1, 2, /*last_lsn=*/100);
+  EXPECT_THAT(get_results(), ElementsAre(kOk));
+  announce_owner(0, 3, /*last_lsn=*/99);
+  EXPECT_THAT(get_results(), ElementsAre(kOk, kDataLoss));
+}
+
+TEST_F(PoolClientTest, RefusesANewDataGeneration) {
+  open_session();
+  start_write();
+  auto announcement = ScriptedController::make_ownership(2);
+  announcement.set_data_generation(1);
+  controllers_[1]->set_announcement(announcement);
+  EXPECT_THAT(get_results(), ElementsAre(kDataLoss));
+  EXPECT_THAT(get_requests(1), IsEmpty());
+}
+
+TEST_F(PoolClientTest, FailsWithAWrongSecretEvenIfOneControllerIsDown) {
+  start_controller(0, "other secret");
+  controllers_[1].reset();
+  create_client();
+  start_read();
+  EXPECT_THAT(get_results(), ElementsAre(kPermissionDenied));
+}
+
+TEST_F(PoolClientTest, ToleratesOneControllerWithAWrongSecret) {
+  start_controller(1, "other secret");
+  open_session();
+  controllers_[0]->hosts.clear();
+  start_write();
+  take_request().send_reply();
+  EXPECT_THAT(get_results(), ElementsAre(kOk));
+}
+
+TEST_F(PoolClientTest, TimeoutNamesTheOfflineReasonAndAbandonsTheWrite) {
+  open_session({.request_timeout = 3s});
+  start_write();
+  const Request abandoned = take_request();
+  proto::OwnerAnnouncement announcement;
+  announcement.set_offline_reason("the mirror is stale");
+  controllers_[0]->set_announcement(announcement);
+  run_for(3s);
+  EXPECT_THAT(get_results(), ElementsAre(kTimeout));
+  EXPECT_THAT(error_message_, HasSubstr("the mirror is stale"));
+
+  announce_owner(1, 2);
+  start_write();
+  EXPECT_GT(take_request(1).header.first_unanswered, abandoned.header.sequence_number);
+}
+
+TEST_F(PoolClientTest, RelaysThroughThePartnerUntilTheOwnerAnswersAgain) {
+  open_session();
+  controllers_[1]->set_announcement(ScriptedController::make_ownership(1), Service::kRelay);
+  controllers_[0]->is_silent = true;
+  start_write();
+  const Request original = take_request();
+  run_for(1500ms);
+  EXPECT_THAT(get_requests(1), IsEmpty());
+  run_for(1s);
+  const Request relayed = take_request(1);
+  EXPECT_EQ(relayed.service, Service::kRelay);
+  EXPECT_EQ(get_request_id(relayed), get_request_id(original));
+
+  controllers_[0]->is_silent = false;
+  run_for(3s);
+  EXPECT_EQ(get_request_id(take_request(0)), get_request_id(original));
+  EXPECT_TRUE(relayed.connection.expired());
+}
+
+TEST_F(PoolClientTest, RepeatsAReadWhoseReplyHasTheWrongSize) {
+  open_session();
+  start_read();
+  take_request().send_reply(kOk, std::string(2 * kSectorSize, 'x'));
+  take_request().send_reply(kOk, std::string(kSectorSize, 'r'));
+  EXPECT_THAT(get_results(), ElementsAre(kOk));
+  EXPECT_EQ(sector_, std::string(kSectorSize, 'r'));
+}
+
+TEST_F(PoolClientTest, ReportsInvalidRangesFromTheEventLoop) {
+  open_session();
+  start_write(1);
+  client_->zero(1, 0, 0, make_result_recorder());
+  client_->zero(1, 512, -kSectorSize, make_result_recorder());
+  EXPECT_THAT(results_, IsEmpty());
+  EXPECT_THAT(get_results(), ElementsAre(kInvalidArgument, kInvalidArgument, kOutOfRange));
+}
+
+TEST_F(PoolClientTest, ClosesTheSessionAfterUnfinishedRequests) {
+  open_session();
+  start_write();
+  auto close = client_->close_session(1s);
+  const Request write = take_request();
+  EXPECT_THAT(get_requests(), IsEmpty());
+  write.send_reply();
+  const Request command = take_request();
+  EXPECT_TRUE(command.parse_payload<proto::Command>().has_close_session());
+  command.send_reply();
+  EXPECT_TRUE(run_task(std::move(close)));
+  start_write();
+  EXPECT_THAT(get_results(), ElementsAre(kOk, kCancelled));
+}
+
+TEST_F(PoolClientTest, CloseCancelsRequestsThatOutlastItsTimeout) {
+  open_session();
+  start_write();
+  EXPECT_EQ(run_task(client_->close_session(1s)).error().code, kTimeout);
+  EXPECT_THAT(results_, ElementsAre(kCancelled));
+}
+
+}  // namespace
+}  // namespace pairstore

@@ -1,0 +1,1 @@
+pairstore_add_test(nbd pairstore_host_nbd pairstore_simulated_runtime)

@@ -1,1 +1,0 @@
-pairstore_add_test(io pairstore_io)

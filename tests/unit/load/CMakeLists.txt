@@ -1,1 +1,0 @@
-pairstore_add_test(load pairstore_load pairstore_linearizability)

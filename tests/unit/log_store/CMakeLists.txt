@@ -1,1 +1,0 @@
-pairstore_add_test(log_store pairstore_log_store pairstore_store_support)

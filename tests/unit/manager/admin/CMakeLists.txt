@@ -1,0 +1,1 @@
+pairstore_add_test(admin pairstore_manager_admin)

@@ -1,1 +1,0 @@
-pairstore_add_test(monitoring pairstore_api pairstore_controller pairstore_metrics)

@@ -1,1 +1,0 @@
-pairstore_add_test(nbd pairstore_nbd pairstore_simulated_runtime)

@@ -1,0 +1,1 @@
+pairstore_add_test(encryption pairstore_pool_encryption pairstore_runtime_linux)

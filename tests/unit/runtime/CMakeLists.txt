@@ -1,0 +1,1 @@
+pairstore_add_test(runtime pairstore_runtime)

@@ -1,0 +1,1 @@
+pairstore_add_test(linux pairstore_config_certificates pairstore_runtime_linux)

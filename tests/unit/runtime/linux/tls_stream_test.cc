@@ -1,0 +1,144 @@
+#include "config/private_file.h"
+#include "runtime/tls/certificates.h"
+#include "unit/runtime/linux/runtime_fixture.h"
+#include "unit/stream_peer.h"
+
+namespace pairstore {
+namespace {
+
+using std::chrono::milliseconds;
+using testing::HasSubstr;
+
+class TlsStreamTest : public RuntimeFixture {
+ protected:
+  [[nodiscard]] Address make_address(const std::string& node_name,
+                                     const CertifiedKey& authority) const {
+    return {.host = get_path("socket"),
+            .tls = std::make_shared<TlsOptions>(node_name, authority.encode_certificate(),
+                                                get_path("node.crt"), get_path("node.key"))};
+  }
+
+  Status start_server(Duration certificate_lifetime = std::chrono::days(365)) {
+    const CertifiedKey node = issue_certificate(authority_, {"node"}, certificate_lifetime).value();
+    EXPECT_TRUE(write_private_file(get_path("node.crt"), node.encode_certificate()));
+    EXPECT_TRUE(write_private_file(get_path("node.key"), node.encode_key()));
+    auto listener =
+        runtime_->listen(address_, std::bind_front(&StreamPeer::attach_stream, &server_));
+    if (!listener) return forward_error(listener);
+    listener_ = std::move(*listener);
+    return {};
+  }
+
+  void connect_peers() {
+    ASSERT_TRUE(start_server());
+    client_.attach_stream(runtime_->connect(address_));
+    client_.send_text("early");
+    ASSERT_TRUE(run_until([&] { return server_.received == "early"; }));
+    server_.received.clear();
+    client_.drain_count = 0;
+  }
+
+  std::string get_connect_failure(const Address& address) {
+    StreamPeer client;
+    client.attach_stream(runtime_->connect(address));
+    client.send_text("confidential");
+    EXPECT_TRUE(run_until([&] { return client.close_error.has_value(); }));
+    EXPECT_EQ(server_.received, "");
+    return client.close_error.value_or(Error()).message;
+  }
+
+  CertifiedKey authority_ = create_authority();
+  Address address_ = make_address("node", authority_);
+  std::unique_ptr<Listener> listener_;
+  StreamPeer client_;
+  StreamPeer server_;
+};
+
+TEST_F(TlsStreamTest, KeepsSendsOfAnySizeInOrderUnderBackpressure) {
+  connect_peers();
+  server_.stream->set_reading_paused(true);
+  std::string expected;
+  for (size_t index = 0; index < 200; ++index) {
+    const size_t size = std::array{1, 16378, 16384, 16385, 300001}[index % 5];
+    const std::string chunk(size, static_cast<char>(index));
+    client_.stream->send(std::array{view_as_bytes("header"), ByteSpan(), view_as_bytes(chunk)});
+    expected += "header" + chunk;
+  }
+  run_for(milliseconds(10));
+  EXPECT_EQ(server_.received.size(), 0);
+  EXPECT_GT(client_.stream->get_queued_bytes(), 0);
+  server_.stream->set_reading_paused(false);
+  ASSERT_TRUE(run_until([&] { return server_.received.size() == expected.size(); }));
+  EXPECT_TRUE(server_.received == expected);
+  EXPECT_EQ(client_.drain_count, 1);
+}
+
+TEST_F(TlsStreamTest, DeliversManyTinyRecordsInSeveralIterationsBeforeTheClose) {
+  connect_peers();
+  server_.stream->set_reading_paused(true);
+  for (int index = 0; index < 1000; ++index) {
+    client_.send_text("x");
+    run_for(Duration(1));
+  }
+  size_t largest_size = 0;
+  server_.on_data = [&](size_t size) {
+    largest_size = std::max(largest_size, size);
+    if (client_.stream && client_.stream->get_queued_bytes() == 0) client_.stream.reset();
+    return size;
+  };
+  server_.stream->set_reading_paused(false);
+  ASSERT_TRUE(run_until([&] { return server_.close_error.has_value(); }));
+  EXPECT_EQ(server_.received.size(), 1000);
+  EXPECT_LE(largest_size, 128);
+}
+
+TEST_F(TlsStreamTest, RepeatedPausesDoNotAccumulateInput) {
+  connect_peers();
+  size_t largest_size = 0;
+  server_.on_data = [&](size_t size) {
+    largest_size = std::max(largest_size, size);
+    server_.stream->set_reading_paused(true);
+    return std::min(size, kBlockSize);
+  };
+  client_.send_text(std::string(4 * kMiB, 'x'));
+  ASSERT_TRUE(run_until([&] {
+    server_.stream->set_reading_paused(false);
+    return server_.received.size() == 4 * kMiB;
+  }));
+  EXPECT_LT(largest_size, 512 * kKiB);
+}
+
+TEST_F(TlsStreamTest, HandlerMayAnswerAndDestroyTheStream) {
+  connect_peers();
+  server_.on_data = [&](size_t size) {
+    server_.send_text("last");
+    server_.stream.reset();
+    return size;
+  };
+  client_.send_text("abc");
+  ASSERT_TRUE(run_until([&] { return client_.close_error.has_value(); }));
+  EXPECT_EQ(server_.received, "abc");
+  EXPECT_EQ(client_.received, "last");
+}
+
+TEST_F(TlsStreamTest, SendsNothingToAnotherNodeOrCluster) {
+  ASSERT_TRUE(start_server());
+  EXPECT_THAT(get_connect_failure(make_address("other", authority_)), HasSubstr("mismatch"));
+  EXPECT_THAT(get_connect_failure(make_address("node", create_authority())),
+              HasSubstr("pairstore certificates create"));
+}
+
+TEST_F(TlsStreamTest, ServerRefusesPlaintext) {
+  ASSERT_TRUE(start_server());
+  get_connect_failure({address_.host});
+  EXPECT_THAT(server_.close_error.value_or(Error()).message, HasSubstr("tls.mode"));
+}
+
+TEST_F(TlsStreamTest, ExpiredCertificateNamesTheCommandThatRenewsIt) {
+  const Status status = start_server(-std::chrono::hours(1));
+  ASSERT_FALSE(status);
+  EXPECT_THAT(status.error().message, HasSubstr("expired; run `pairstore certificates create`"));
+}
+
+}  // namespace
+}  // namespace pairstore

@@ -1,1 +1,0 @@
-pairstore_add_test(shelf pairstore_shelf pairstore_uring)

@@ -1,0 +1,1 @@
+pairstore_add_test(shelf pairstore_shelf_server pairstore_runtime_linux)

@@ -1,0 +1,155 @@
+#include <fstream>
+#include <sstream>
+
+#include "unit/shelf/server/shelf_fixture.h"
+
+namespace pairstore {
+namespace {
+
+using enum ErrorCode;
+using enum ShelfOpcode;
+using testing::HasSubstr;
+
+class ShelfDiskFailureTest : public ShelfFixture {
+ protected:
+  ShelfDiskFailureTest() { reserve_epoch(1); }
+
+  void overwrite_data_disk(std::string_view prefix) { std::fstream(data_path_) << prefix; }
+
+  std::string read_data_disk() {
+    return (std::ostringstream() << std::ifstream(data_path_).rdbuf()).str();
+  }
+
+  void expect_data_disk_rejected(const std::string& expected_failure) {
+    const std::string original_content = read_data_disk();
+    restart_server();
+    reserve_epoch(2);
+    EXPECT_THAT(inspect_shelf().disks(kFirstDataDiskIndex).failure(), HasSubstr(expected_failure));
+    EXPECT_EQ(execute_request(kWrite, block_).status, kIoError);
+    EXPECT_TRUE(read_data_disk() == original_content);
+    ++header_.disk_index;
+    EXPECT_EQ(execute_request(kWrite, block_).status, kOk);
+  }
+
+  const std::string data_path_ = get_disk_path("data0");
+};
+
+TEST_F(ShelfDiskFailureTest, FailedWriteOrSyncFailsEverySyncUntilTheNextReserve) {
+  for (const ShelfOpcode opcode : {kWrite, kWriteDurable, kSync}) {
+    const uint64_t request_id = send_request(opcode, block_);
+    intercept_operation("data0")(io_error_);
+    EXPECT_EQ(wait_for_reply(request_id).status, kIoError);
+    EXPECT_EQ(execute_request(kSync).status, kIoError);
+    EXPECT_EQ(execute_request(kSync).status, kIoError);
+    reserve_epoch(1);
+    EXPECT_EQ(execute_request(kSync).status, kOk);
+  }
+}
+
+TEST_F(ShelfDiskFailureTest, SyncDoesNotOvertakeAFailingSync) {
+  send_request(kSync);
+  auto complete_sync = intercept_operation("data0");
+  const uint64_t second_sync_id = send_request(kSync);
+  run_for(std::chrono::milliseconds(100));
+  complete_sync(io_error_);
+  EXPECT_EQ(wait_for_reply(second_sync_id).status, kIoError);
+}
+
+TEST_F(ShelfDiskFailureTest, SyncFailureDuringAReserveIsReportedUnderTheNewToken) {
+  send_request(kSync);
+  auto complete_sync = intercept_operation("data0");
+  const uint64_t reserve_id = send_reserve(1);
+  intercept_operation("log")({});  // The label write shows that the reserve has started.
+  complete_sync(io_error_);
+  adopt_session(reserve_id);
+  EXPECT_EQ(execute_request(kSync).status, kIoError);
+}
+
+TEST_F(ShelfDiskFailureTest, FailedMailboxWriteIsOverwrittenBeforeStateIsReported) {
+  EXPECT_EQ(execute_request(kWriteMailbox, "durable").status, kOk);
+  const uint64_t write_id = send_request(kWriteMailbox, "failed");
+  intercept_operation("mailbox")(io_error_);
+  EXPECT_EQ(wait_for_reply(write_id).status, kIoError);
+  EXPECT_EQ(execute_request(kCheckReservation).status, kIoError);
+  const uint64_t inspect_id = send_request(kInspect);
+  intercept_operation("mailbox")(io_error_);
+  EXPECT_EQ(wait_for_reply(inspect_id).status, kIoError);
+  EXPECT_EQ(inspect_shelf().mailbox_record(), "durable");
+}
+
+TEST_F(ShelfDiskFailureTest, FailedLabelWriteFailsTheDiskUntilTheNextReserve) {
+  const uint64_t reserve_id = send_reserve(2);
+  intercept_operation("data0")(io_error_);
+  adopt_session(reserve_id);
+  EXPECT_EQ(wait_for_state(reserve_id).disks(kFirstDataDiskIndex).failure(), "injected failure");
+  EXPECT_EQ(execute_request(kRead).status, kIoError);
+  reserve_epoch(2);
+  EXPECT_EQ(execute_request(kRead).status, kOk);
+}
+
+TEST_F(ShelfDiskFailureTest, RemovedMailboxDiskFailsEveryControlRequest) {
+  std::filesystem::remove(get_disk_path("mailbox"));
+  for (const ShelfOpcode opcode : {kWriteMailbox, kCheckReservation, kInspect}) {
+    EXPECT_EQ(execute_request(opcode).status, kIoError);
+  }
+  EXPECT_EQ(wait_for_reply(send_reserve(2)).status, kIoError);
+}
+
+TEST_F(ShelfDiskFailureTest, KeepalivesDoNotHideAStalledMailboxDisk) {
+  constexpr Duration kTimeout = std::chrono::milliseconds(20);
+  cluster_.settings.detection.shelf_timeout = kTimeout;
+  restart_server();
+  reserve_epoch(1);
+  send_request(kWriteMailbox, "record");
+  const auto stalled_write = intercept_operation("mailbox");
+  run_for(2 * kTimeout);
+  send_request(kKeepalive);
+  ASSERT_TRUE(run_until([&] { return close_error_.has_value(); }));
+  EXPECT_THAT(close_error_->message, HasSubstr("pool-mailbox.disk has completed no I/O"));
+  connect_to_server(Service::kShelf);
+  EXPECT_EQ(execute_request(kCheckReservation).status, kUnavailable);
+}
+
+TEST_F(ShelfDiskFailureTest, RemovedDataDiskFailsAndReturnsEmptyWithANewId) {
+  const uint64_t old_disk_id = inspect_shelf().disks(kFirstDataDiskIndex).disk_id();
+  std::filesystem::remove(data_path_);
+  EXPECT_EQ(execute_request(kWriteDurable, block_).status, kIoError);
+  restart_server();
+  reserve_epoch(1);
+  EXPECT_NE(inspect_shelf().disks(kFirstDataDiskIndex).disk_id(), old_disk_id);
+  EXPECT_EQ(execute_request(kRead).payload, zero_block_);
+}
+
+TEST_F(ShelfDiskFailureTest, InstallReplacesARemovedDiskWithoutARestart) {
+  const uint64_t old_disk_id = inspect_shelf().disks(kFirstDataDiskIndex).disk_id();
+  std::filesystem::remove(data_path_);
+  EXPECT_NE(wait_for_state(send_request(kInstallDisk)).disks(kFirstDataDiskIndex).disk_id(),
+            old_disk_id);
+  EXPECT_EQ(execute_request(kWrite, block_).status, kSessionExpired);
+  reserve_epoch(1);
+  EXPECT_EQ(execute_request(kWrite, block_).status, kOk);
+}
+
+TEST_F(ShelfDiskFailureTest, TruncatedDiskIsRejected) {
+  std::filesystem::resize_file(data_path_, kMiB);
+  EXPECT_EQ(execute_request(kRead).status, kIoError);
+  expect_data_disk_rejected("its size is 1048576 bytes");
+}
+
+TEST_F(ShelfDiskFailureTest, MisplacedDiskIsRejected) {
+  std::filesystem::rename(get_disk_path("data1"), data_path_);
+  expect_data_disk_rejected("labelled as disk 3");
+}
+
+TEST_F(ShelfDiskFailureTest, DiskWithCorruptLabelsIsRejected) {
+  overwrite_data_disk(block_ + block_);
+  expect_data_disk_rejected("label is missing or corrupt");
+}
+
+TEST_F(ShelfDiskFailureTest, ForeignDataAfterAZeroLabelAreaIsRejected) {
+  overwrite_data_disk(std::string(64 * kKiB, '\0') + "superblock");
+  expect_data_disk_rejected("label is missing or corrupt");
+}
+
+}  // namespace
+}  // namespace pairstore

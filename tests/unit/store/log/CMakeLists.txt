@@ -1,0 +1,1 @@
+pairstore_add_test(log_store pairstore_store_log pairstore_store_support)

@@ -1,0 +1,180 @@
+#include "unit/store/log/log_store_fixture.h"
+
+#include <gmock/gmock.h>
+
+#include "config/topology.h"
+
+namespace pairstore {
+namespace {
+
+// Much faster than make_test_block().
+MemoryDiskArray::Block make_block(uint64_t value) {
+  std::array<uint64_t, kBlockSize / sizeof(uint64_t)> words;
+  words.fill(value * 0x9e3779b97f4a7c15);
+  return std::bit_cast<MemoryDiskArray::Block>(words);
+}
+
+PoolConfig make_pool_config(uint64_t capacity_bytes) {
+  PoolConfig pool{.name = "pool", .capacity_bytes = capacity_bytes};
+  pool.data_disk_size_bytes = get_default_data_disk_size(capacity_bytes, pool.data_disks_per_shelf);
+  return pool;
+}
+
+}  // namespace
+
+LogStoreFixture::LogStoreFixture(uint64_t seed, TreeShape tree_shape)
+    : random_(seed),
+      bed_(make_pool_config(kCapacityBlocks * kBlockSize), seed),
+      disks_(bed_.get_disks()),
+      cluster_(*bed_.make_environment().pool.cluster),
+      tree_shape_(tree_shape) {
+  cluster_.pairs[0].journal_size_bytes = 8 * kBatchBlocks * kBlockSize;
+  reopen_store();
+}
+
+LogStoreFixture::BlockSet LogStoreFixture::list_blocks(BlockRange range, uint64_t stride) {
+  BlockSet blocks;
+  for (uint64_t offset = 0; offset < range.block_count; offset += stride) {
+    blocks.emplace(range.volume_id, range.first_block + offset);
+  }
+  return blocks;
+}
+
+LogStoreFixture::BlockSet LogStoreFixture::choose_blocks(BlockRange range, size_t count) {
+  BlockSet blocks;
+  while (blocks.size() < count) {
+    blocks.emplace(range.volume_id, range.first_block + (random_() % range.block_count));
+  }
+  return blocks;
+}
+
+void LogStoreFixture::reopen_store() {
+  disks_.crash_owner();
+  store_.reset();
+  StoreEnvironment environment = bed_.make_environment();
+  environment.pool.cluster = &cluster_;
+  environment.commit_root = std::bind_front(&LogStoreFixture::commit_root, this);
+  store_ = std::make_unique<LogStore>(std::move(environment), tree_shape_);
+  disks_.set_state_listener([this] { store_->handle_disk_state_change(); });
+  const Status status = bed_.run_task(store_->open(root_));
+  ASSERT_TRUE(status) << status.error().message;
+}
+
+Task<> LogStoreFixture::commit_root(std::string root) {
+  ++reclaim_count_;
+  co_await yield_to_event_loop(bed_.get_runtime());
+  root_ = std::move(root);
+  co_await yield_to_event_loop(bed_.get_runtime());
+}
+
+std::unique_ptr<OwnedBatch> LogStoreFixture::apply_changes(const Changes& changes,
+                                                           Volumes& volumes) {
+  auto owned = std::make_unique<OwnedBatch>();
+  owned->metadata = copy_bytes(view_as_bytes(std::to_string(next_value_++)));
+  owned->batch = {changes.volume_operations, changes.zeroed_ranges, {}, owned->metadata};
+  for (const auto& [target_id, source_id] : changes.volume_operations) {
+    volumes[target_id] = volumes[source_id];
+  }
+  for (const BlockRange& range : changes.zeroed_ranges) {
+    auto& values = volumes[range.volume_id];
+    values.erase(values.lower_bound(range.first_block),
+                 values.lower_bound(range.first_block + range.block_count));
+  }
+  for (const auto& [volume_id, block_index] : changes.written_blocks) {
+    volumes[volume_id][block_index] = next_value_;
+    const std::byte* data = owned->blocks.emplace_back(make_block(next_value_++)).data();
+    owned->batch.writes.push_back({volume_id, block_index, data});
+  }
+  return owned;
+}
+
+bool LogStoreFixture::try_commit_changes(const Changes& changes, uint64_t max_event_count) {
+  if (HasFailure()) return true;
+  Volumes volumes = volumes_;
+  const std::unique_ptr<OwnedBatch> owned = apply_changes(changes, volumes);
+  Task<Result<std::string>> checkpoint = store_->write_checkpoint(owned->batch);
+  EXPECT_TRUE(bed_.run_until([&] { return !checkpoint.is_running() || max_event_count-- == 0; }));
+  if (checkpoint.is_running()) {
+    checkpoint = {};
+    reopen_store();
+    return false;
+  }
+  const Result<std::string> root = checkpoint.take_result();
+  EXPECT_TRUE(root) << root.error().message;
+  if (!root) return true;
+  root_ = *root;
+  volumes_ = std::move(volumes);
+  metadata_ = owned->metadata;
+  before_confirmation_();
+  store_->confirm_checkpoint();
+  return true;
+}
+
+void LogStoreFixture::write_blocks(const BlockSet& blocks) {
+  Changes changes;
+  for (const auto& block : blocks) {
+    if (changes.written_blocks.size() == kBatchBlocks) commit_changes(std::exchange(changes, {}));
+    changes.written_blocks.insert(block);
+  }
+  commit_changes(changes);
+}
+
+void LogStoreFixture::overwrite_randomly(BlockRange range, size_t batch_count,
+                                         size_t batch_blocks) {
+  for (size_t index = 0; index < batch_count; ++index) {
+    commit_changes({.written_blocks = choose_blocks(range, batch_blocks)});
+  }
+}
+
+size_t LogStoreFixture::finish_background_work() {
+  constexpr size_t kMaxCheckpointCount = 1000;
+  size_t count = 0;
+  for (; count < kMaxCheckpointCount && bed_.take_checkpoint_request(); ++count) commit_changes({});
+  EXPECT_LT(count, kMaxCheckpointCount);
+  return count;
+}
+
+Result<Bytes> LogStoreFixture::read_range(BlockRange range) {
+  Bytes contents(range.block_count * kBlockSize, std::byte{0xee});
+  std::optional<Status> status;
+  store_->read_blocks(range, contents, [&](const Status& result) { status = result; });
+  PAIRSTORE_CHECK(bed_.run_until([&] { return status.has_value(); }));
+  if (!*status) return forward_error(*status);
+  return contents;
+}
+
+void LogStoreFixture::expect_model_contents() {
+  ASSERT_TRUE(bed_.run_task(store_->read_metadata()) == metadata_);
+  for (const auto& [volume_id, values] : volumes_) {
+    const auto ranges = bed_.run_task(store_->find_allocated_ranges({volume_id, 0, kVolumeBlocks}));
+    ASSERT_TRUE(ranges) << ranges.error().message;
+    size_t allocated_count = 0;
+    for (const BlockRange& range : *ranges) {
+      Bytes expected;
+      for (auto value = values.lower_bound(range.first_block);
+           value != values.end() && value->first < range.first_block + range.block_count; ++value) {
+        append_bytes(expected, make_block(value->second));
+      }
+      ASSERT_TRUE(read_range(range) == expected)
+          << "volume " << volume_id << ", block " << range.first_block;
+      allocated_count += range.block_count;
+    }
+    ASSERT_EQ(allocated_count, values.size()) << "volume " << volume_id;
+  }
+}
+
+void LogStoreFixture::expect_consistent_store() {
+  expect_model_contents();
+  finish_background_work();
+  std::set<uint64_t> distinct_values;
+  for (const auto& [volume_id, values] : volumes_) {
+    EXPECT_EQ(store_->get_volume_used_bytes(volume_id), values.size() * kBlockSize);
+    for (const auto& [block_index, value] : values) distinct_values.insert(value);
+  }
+  EXPECT_EQ(store_->get_usage().used_bytes, distinct_values.size() * kBlockSize);
+  EXPECT_THAT(bed_.run_task(store_->verify_contents()), testing::IsEmpty());
+  reopen_store();
+  expect_model_contents();
+}
+
+}  // namespace pairstore

@@ -1,0 +1,119 @@
+#include <gmock/gmock.h>
+
+#include "config/topology.h"
+#include "unit/store/log/log_store_fixture.h"
+#include "unit/store/support/store_conformance.h"
+
+namespace pairstore {
+namespace {
+
+// Odd seeds get trees of several levels.
+TreeShape choose_tree_shape(uint64_t seed) {
+  return seed % 2 == 0 ? TreeShape() : TreeShape{.max_leaf_entries = 20, .max_children = 5};
+}
+
+// PAIRSTORE_STORE_SEEDS sets the number of seeds.
+auto list_seeds() {
+  const char* count = std::getenv("PAIRSTORE_STORE_SEEDS");
+  return testing::Range<uint64_t>(0, count == nullptr ? 6 : std::stoull(count));
+}
+
+class LogStoreConformanceTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(LogStoreConformanceTest, MatchesTheModelUnderShelfFaults) {
+  const auto create_log_store = [](StoreEnvironment environment) {
+    return std::make_unique<LogStore>(std::move(environment), choose_tree_shape(GetParam()));
+  };
+  StoreConformanceOptions options{.create_store = create_log_store, .supports_clones = true};
+  options.pool.data_disks_per_shelf = 1 + ((GetParam() + 1) % 4);
+  options.pool.data_disk_size_bytes =
+      get_default_data_disk_size(options.pool.capacity_bytes, options.pool.data_disks_per_shelf);
+  check_store_conformance(options, GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LogStoreConformanceTest, list_seeds());
+
+class LogStoreRandomTest : public testing::WithParamInterface<uint64_t>, public LogStoreFixture {
+ protected:
+  static constexpr VolumeId kVolumeCount = 10;
+
+  LogStoreRandomTest() : LogStoreFixture(GetParam(), choose_tree_shape(GetParam())) {
+    // The smallest reclaim budget, so that sweeps take several checkpoints.
+    cluster_.pairs[0].journal_size_bytes = 0;
+    if (GetParam() % 4 < 2)
+      cluster_.settings.store = {.map_cache_size = 32 * kKiB, .read_cache_size = 32 * kKiB};
+    reopen_store();
+  }
+
+  VolumeId choose_volume() { return 1 + (random_() % kVolumeCount); }
+
+  BlockRange choose_range(VolumeId volume_id, uint64_t max_block_count) {
+    return {volume_id, random_() % span_blocks_, 1 + (random_() % max_block_count)};
+  }
+
+  Changes choose_changes() {
+    Changes changes;
+    while (random_() % 4 == 0) {
+      changes.volume_operations.push_back(
+          {choose_volume(), random_() % 6 == 0 ? 0 : choose_volume()});
+    }
+    for (VolumeId volume_id = 1; volume_id <= kVolumeCount; ++volume_id) {
+      if (random_() % 12 != 0) continue;
+      const BlockRange range = choose_range(volume_id, random_() % 2 == 0 ? span_blocks_ : 50);
+      BlockRange later_range = choose_range(volume_id, 400);
+      later_range.first_block = range.first_block + range.block_count + (random_() % 20);
+      changes.zeroed_ranges.insert(changes.zeroed_ranges.end(), {range, later_range});
+    }
+    while (random_() % 4 != 0 &&
+           (store_->get_usage().used_bytes / kBlockSize) + changes.written_blocks.size() <
+               kCapacityBlocks - 200) {
+      changes.written_blocks.merge(random_() % 2 == 0
+                                       ? list_blocks(choose_range(choose_volume(), 100))
+                                       : choose_blocks({choose_volume(), 0, span_blocks_}, 30));
+    }
+    return changes;
+  }
+
+  // From a few chunks with many versions to many chunks with few blocks.
+  uint64_t span_blocks_ = std::array<uint64_t, 3>{200, 1500, 20'000}[GetParam() % 3];
+};
+
+TEST_P(LogStoreRandomTest, SharesAndFreesExactlyTheBlocksOfTheModel) {
+  for (int round = 0; round < 200 && !HasFailure(); ++round) {
+    SCOPED_TRACE(fmt::format("round {}", round));
+    const Changes changes = choose_changes();
+    if (random_() % 8 != 0 || !try_commit_changes(changes, random_() % 200))
+      commit_changes(changes);
+    if (random_() % 25 == 0) expect_model_contents();
+    if (random_() % 30 == 0) {
+      EXPECT_THAT(bed_.run_task(store_->verify_contents()), testing::IsEmpty());
+    }
+    if (random_() % 50 == 0) expect_consistent_store();
+  }
+  expect_consistent_store();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LogStoreRandomTest, list_seeds());
+
+using LogStoreCrashTest = LogStoreFixture;
+
+TEST_F(LogStoreCrashTest, CrashAtEveryEventOfACheckpointLeavesThePreviousOne) {
+  constexpr BlockRange kRange{1, 0, 1800};
+  write_blocks(list_blocks(kRange));
+  overwrite_randomly(kRange, 100);
+  commit_changes({.volume_operations = {{2, 1}}, .written_blocks = choose_blocks(kRange, 64)});
+
+  const Changes changes{.volume_operations = {{3, 1}, {2, 0}},
+                        .zeroed_ranges = {{1, 100, 700}},
+                        .written_blocks = choose_blocks(kRange, 128)};
+  uint64_t event_count = 0;
+  while (!try_commit_changes(changes, event_count++)) {
+    // Damage to the committed checkpoint would persist until the next comparison.
+    if (event_count % 32 == 0) expect_model_contents();
+  }
+  EXPECT_GT(event_count, 100);
+  expect_consistent_store();
+}
+
+}  // namespace
+}  // namespace pairstore

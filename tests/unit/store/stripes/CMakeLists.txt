@@ -1,0 +1,1 @@
+pairstore_add_test(stripes pairstore_store_stripes pairstore_store_support)

@@ -1,0 +1,231 @@
+#include <gmock/gmock.h>
+
+#include "store/stripes/geometry.h"
+#include "unit/store/stripes/segment_array_fixture.h"
+
+namespace pairstore {
+namespace {
+
+using std::chrono::milliseconds;
+using testing::IsEmpty;
+
+class StripeWriteTest : public SegmentArrayFixture {};
+
+TEST_F(StripeWriteTest, OneBlockCostsOneRow) {
+  commit_blocks(1);
+  EXPECT_EQ(disks_.get_counters().written_bytes, 6 * kBlockSize);
+  EXPECT_EQ(array_->get_segment_state(1).written_blocks, 4);
+  expect_all_blocks_readable();
+}
+
+TEST_F(StripeWriteTest, FullStripesAreWrittenWithoutReadsInLargeTransfers) {
+  commit_blocks(2000);
+  const MemoryDiskArray::Counters counters = disks_.get_counters();
+  EXPECT_EQ(counters.read_count, 0);
+  EXPECT_LT(counters.written_bytes, 2000 * kBlockSize * 152 / 100);
+  EXPECT_GT(counters.written_bytes / counters.write_count, 128 * kKiB);
+  EXPECT_THAT(list_defects(), IsEmpty());
+}
+
+TEST_F(StripeWriteTest, RestoreNeedsNoReadsAndClosesTheSegments) {
+  commit_blocks(10);
+  reopen_array();
+  bed_.run_for(milliseconds(100));
+  EXPECT_EQ(disks_.get_counters().read_count, 0);
+  commit_blocks(10);
+  EXPECT_EQ(descriptors_.size(), 2);
+  expect_all_blocks_readable();
+}
+
+TEST_F(StripeWriteTest, SummariesListEveryBlockWithItsTag) {
+  for (const size_t block_count : {1, 3, 4, 203, 204}) commit_blocks(block_count);
+  std::map<uint64_t, BlockPointer> listed;
+  for (uint32_t offset = 0; offset < array_->get_segment_state(1).written_blocks;) {
+    const Result<StripeSummary> summary = bed_.run_task(array_->read_stripe_summary(1, offset));
+    ASSERT_TRUE(summary);
+    const uint32_t alignment = array_->get_segment_state(1).max_stripe_blocks;
+    EXPECT_EQ(offset / alignment, (summary->next_offset - 1) / alignment);
+    for (const TaggedBlock& block : summary->blocks) listed[block.tag[0]] = block.pointer;
+    offset = summary->next_offset;
+  }
+  ASSERT_EQ(listed.size(), blocks_.size());
+  for (const StoredBlock& block : blocks_) EXPECT_EQ(listed[block.value], block.pointer);
+}
+
+TEST_F(StripeWriteTest, FailedWriteRollsTheSegmentBack) {
+  commit_blocks(3);
+  disks_.get_options().write_failure_probability = 1;
+  EXPECT_FALSE(bed_.run_task(try_commit_blocks(100, SegmentWidth::kAvailableDisks)));
+  EXPECT_EQ(array_->get_segment_state(1).written_blocks, 4);
+  disks_.get_options().write_failure_probability = 0;
+  commit_blocks(100);
+  EXPECT_EQ(array_->get_segment_state(1).written_blocks, 4);
+  EXPECT_THAT(list_defects(), IsEmpty());
+}
+
+TEST_F(StripeWriteTest, DiskWhoseWritesKeepFailingIsLeftOutAndTriedAgain) {
+  commit_blocks(100);
+  const DiskAddress disk = get_column_disk(1, 1);
+  disks_.get_options().broken_disk = disk;
+  commit_blocks(100, SegmentWidth::kAllDisks);
+  EXPECT_EQ(get_disk_status(disk).health(), proto::DISK_HEALTH_SUSPENDED);
+  expect_all_blocks_readable();
+  disks_.get_options().broken_disk.reset();
+  wait_for_rebuild();
+  EXPECT_THAT(list_defects(), IsEmpty());
+}
+
+TEST_F(StripeWriteTest, ShelfRestartBeforeTheSyncFailsTheFlush) {
+  Task<Status> attempt = try_commit_blocks(100, SegmentWidth::kAvailableDisks);
+  bed_.run_until([this] { return disks_.get_counters().sync_count > 0; });
+  disks_.set_shelf_available(1, false);
+  disks_.set_shelf_available(1, true);
+  EXPECT_FALSE(bed_.run_task(std::move(attempt)));
+}
+
+TEST_F(StripeWriteTest, SingleParityWritesAreDegradedButSurviveADiskLoss) {
+  disks_.set_shelf_available(0, false);
+  EXPECT_EQ(array_->get_new_segment_capacity(SegmentWidth::kSingleParity), 3 * kRowsPerExtent);
+  commit_blocks(600, SegmentWidth::kSingleParity);
+  EXPECT_GE(array_->get_degraded_bytes(), 600 * kBlockSize);
+  EXPECT_EQ(array_->get_redundancy_status().unprotected_bytes(), 0);
+  disks_.set_disk_available({1, 0}, false);
+  expect_all_blocks_readable();
+}
+
+TEST_F(StripeWriteTest, OnlyDataWithoutStoredParityIsUnprotected) {
+  commit_blocks(600);
+  disks_.set_shelf_available(0, false);
+  EXPECT_EQ(array_->get_redundancy_status().unprotected_bytes(), 0);
+  commit_blocks(99, SegmentWidth::kAllDisks);
+  EXPECT_EQ(array_->get_redundancy_status().unprotected_bytes(), 100 * kBlockSize);
+  disks_.set_shelf_available(0, true);
+  wait_for_rebuild();
+  EXPECT_EQ(array_->get_redundancy_status().unprotected_bytes(), 0);
+}
+
+TEST_F(StripeWriteTest, WritesWithOneShelfDownSurviveTheLossOfAnother) {
+  disks_.set_shelf_available(0, false);
+  EXPECT_EQ(array_->get_new_segment_capacity(SegmentWidth::kAvailableDisks), 2 * kRowsPerExtent);
+  commit_blocks(600);
+  EXPECT_EQ(array_->get_degraded_bytes(), 0);
+  disks_.set_shelf_available(1, false);
+  expect_all_blocks_readable();
+}
+
+TEST_F(StripeWriteTest, NarrowSegmentNeedsRelocationOnlyOnceTheShelfIsBack) {
+  disks_.set_shelf_available(0, false);
+  commit_blocks(10);
+  EXPECT_FALSE(array_->get_segment_state(1).needs_relocation);
+  EXPECT_FALSE(bed_.take_checkpoint_request());
+  disks_.set_shelf_available(0, true);
+  EXPECT_TRUE(array_->get_segment_state(1).needs_relocation);
+  EXPECT_TRUE(bed_.take_checkpoint_request());
+  commit_blocks(10);
+  EXPECT_FALSE(array_->get_segment_state(2).needs_relocation);
+}
+
+TEST_F(StripeWriteTest, CheckpointWaitsWhileTwoShelvesAreDown) {
+  disks_.set_shelf_available(0, false);
+  disks_.set_shelf_available(1, false);
+  Task<Status> attempt = try_commit_blocks(10, SegmentWidth::kAvailableDisks);
+  bed_.run_for(std::chrono::seconds(30));
+  ASSERT_TRUE(attempt.is_running());
+  disks_.set_shelf_available(0, true);
+  EXPECT_TRUE(bed_.run_task(std::move(attempt)));
+}
+
+TEST_F(StripeWriteTest, FrozenShelfDelaysACheckpointByLessThan50Milliseconds) {
+  commit_blocks(10);
+  disks_.set_shelf_frozen(2, true);
+  const TimePoint start_time = environment_.runtime.get_time();
+  commit_blocks(3000);
+  EXPECT_LT(environment_.runtime.get_time() - start_time, milliseconds(50));
+  expect_all_blocks_readable();
+}
+
+TEST_F(StripeWriteTest, AbandonedWriteDoesNotLandOnAReusedExtent) {
+  disks_.get_options().max_latency = milliseconds(500);
+  disks_.set_shelf_frozen(2, true);
+  Task<Status> attempt = try_commit_blocks(1500, SegmentWidth::kAvailableDisks);
+  bed_.run_for(milliseconds(1));
+  disks_.set_shelf_available(0, false);
+  ASSERT_FALSE(bed_.run_task(std::move(attempt)));
+
+  disks_.get_options().max_latency = std::chrono::microseconds(100);
+  disks_.set_shelf_available(0, true);
+  disks_.set_shelf_frozen(2, false);
+  commit_blocks(1500);
+  bed_.run_for(std::chrono::seconds(1));
+  EXPECT_THAT(list_defects(), IsEmpty());
+}
+
+class StallTimeoutTest : public SegmentArrayFixture {
+ protected:
+  // Returns true if the checkpoint waited for the shelf.
+  bool commit_during_freeze(Duration freeze_duration) {
+    disks_.set_shelf_frozen(1, true);
+    Task<Status> attempt = try_commit_blocks(10, SegmentWidth::kAvailableDisks);
+    bed_.run_for(freeze_duration);
+    disks_.set_shelf_frozen(1, false);
+    const Status status = bed_.run_task(std::move(attempt));
+    bed_.run_for(milliseconds(100));
+    return status.has_value();
+  }
+};
+
+TEST_F(StallTimeoutTest, RepeatedShortStallsFailOnlyTheFirstCheckpoint) {
+  EXPECT_FALSE(commit_during_freeze(milliseconds(60)));
+  EXPECT_TRUE(commit_during_freeze(milliseconds(60)));
+  EXPECT_TRUE(commit_during_freeze(milliseconds(60)));
+}
+
+TEST_F(StallTimeoutTest, GrowingCongestionFailsNoCheckpoint) {
+  for (Duration silence = milliseconds(20); silence < milliseconds(900); silence += silence / 2) {
+    EXPECT_TRUE(commit_during_freeze(silence)) << to_milliseconds(silence) << " ms";
+  }
+}
+
+TEST_F(StallTimeoutTest, TimeoutStaysRaisedOnlyWhileSilencesRecur) {
+  EXPECT_FALSE(commit_during_freeze(milliseconds(200)));
+  for (int minute = 0; minute < 15; ++minute) {
+    bed_.run_for(std::chrono::minutes(1));
+    EXPECT_TRUE(commit_during_freeze(milliseconds(200))) << "minute " << minute;
+  }
+  bed_.run_for(std::chrono::minutes(4));
+  EXPECT_FALSE(commit_during_freeze(milliseconds(45)));
+}
+
+TEST_F(StallTimeoutTest, OutageDoesNotRaiseTheTimeout) {
+  EXPECT_FALSE(commit_during_freeze(milliseconds(1500)));
+  EXPECT_FALSE(commit_during_freeze(milliseconds(45)));
+}
+
+TEST_F(StripeWriteTest, FreeSegmentCountIsExactAfterDisksWereAdded) {
+  SegmentId segment_id = 0;
+  while (segment_id < 90) array_->create_segment(++segment_id, SegmentWidth::kAllDisks);
+  EXPECT_EQ(array_->get_free_segment_count(), 6);
+  for (uint16_t shelf_index = 0; shelf_index < 3; ++shelf_index) {
+    disks_.replace_disk({shelf_index, 2});
+  }
+  ASSERT_EQ(array_->get_free_segment_count(), 12);
+  while (segment_id < 102) array_->create_segment(++segment_id, SegmentWidth::kAllDisks);
+  EXPECT_EQ(array_->get_free_segment_count(), 0);
+}
+
+TEST_F(StripeWriteTest, InvalidStateAndDescriptorsAreRefused) {
+  commit_blocks(1);
+  EXPECT_EQ(array_->restore_segment(2, descriptors_[1]).error().code, ErrorCode::kCorruption);
+  EXPECT_FALSE(array_->restore_segment(2, {.data_column_count = 98, .column_count = 100}));
+  EXPECT_FALSE(create_segment_array(environment_)->restore_state(state_.substr(0, 50)));
+  EXPECT_FALSE(create_segment_array(environment_)->restore_state("\x07" + state_.substr(1)));
+}
+
+TEST(GeometryTest, SegmentTableOf25TerabytesIsSmall) {
+  const stripes::Geometry geometry = stripes::choose_geometry({.data_disk_size_bytes = 8 * kTiB});
+  EXPECT_LE(geometry.extents_per_disk * sizeof(SegmentDescriptor), 200 * kKiB);
+  EXPECT_EQ(uint64_t{geometry.extents_per_disk} * geometry.rows_per_extent * kBlockSize, 8 * kTiB);
+}
+
+}  // namespace
+}  // namespace pairstore

@@ -1,0 +1,29 @@
+#include "store/stripes/write_window.h"
+
+#include <gmock/gmock.h>
+
+namespace pairstore::stripes {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(WriteWindowTest, FollowsTheLowestLatencyOfThePreviousCheckpointUnlessUrgent) {
+  WriteWindow window;
+  window.start_checkpoint(0);
+  EXPECT_EQ(window.get_size(), WriteWindow::kMinSize);
+
+  window.record_write(500us);
+  window.record_write(30ms);
+  window.start_checkpoint(0);
+  EXPECT_EQ(window.get_size(), 512 * kKiB);
+
+  window.record_write(30ms);
+  window.start_checkpoint(0);
+  EXPECT_EQ(window.get_size(), WriteWindow::kMaxBackgroundSize);
+
+  window.start_checkpoint(1);
+  EXPECT_EQ(window.get_size(), WriteWindow::kMaxSize);
+}
+
+}  // namespace
+}  // namespace pairstore::stripes

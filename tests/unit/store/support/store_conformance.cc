@@ -1,0 +1,239 @@
+#include "unit/store/support/store_conformance.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "runtime/condition.h"
+#include "unit/store/support/store_model.h"
+
+namespace pairstore {
+namespace {
+
+bool is_each_sector_from(ByteSpan actual, ByteSpan first, ByteSpan second) {
+  for (size_t offset = 0; offset < actual.size(); offset += kSectorSize) {
+    if (std::memcmp(&actual[offset], &first[offset], kSectorSize) != 0 &&
+        std::memcmp(&actual[offset], &second[offset], kSectorSize) != 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
+class ConformanceRun {
+ public:
+  ConformanceRun(const StoreConformanceOptions& options, uint64_t seed)
+      : options_(options), random_(seed), bed_(options.pool, seed), disks_(bed_.get_disks()) {}
+
+  void run_checks() {
+    reopen_store();
+    for (size_t index = 0; index < options_.checkpoint_count && !has_failed(); ++index) {
+      SCOPED_TRACE(fmt::format("checkpoint {}", index));
+      const auto owned = next_model_.apply_random_batch(random_, options_.supports_clones);
+      while (!has_failed() && !try_checkpoint(owned->batch)) verify_contents();
+      if (draw_one_in(4)) verify_contents();
+      if (faulty_shelf_ && draw_one_in(4)) heal_shelf();
+      if (draw_one_in(20)) save_disk_images();
+    }
+    if (faulty_shelf_) heal_shelf();
+    verify_contents();
+    verify_deletion_frees_space();
+  }
+
+ private:
+  static bool has_failed() { return testing::Test::HasFailure(); }
+  bool draw_one_in(uint64_t count) { return random_() % count == 0; }
+
+  void reopen_store() {
+    disks_.crash_owner();
+    store_.reset();
+    pending_read_count_ = 0;
+    StoreEnvironment environment = bed_.make_environment();
+    environment.commit_root = std::bind_front(&ConformanceRun::commit_root, this);
+    store_ = options_.create_store(std::move(environment));
+    disks_.set_state_listener([this] { store_->handle_disk_state_change(); });
+    const size_t late_shelf = random_() % kShelfCount;
+    const bool has_late_shelf = !faulty_shelf_ && draw_one_in(2);
+    if (has_late_shelf) disks_.set_shelf_available(late_shelf, false);
+    Task<Status> opening = store_->open(root_);
+    run_random_events(opening);
+    if (has_late_shelf) disks_.set_shelf_available(late_shelf, true);
+    if (!faulty_shelf_ && draw_one_in(8)) inject_fault();
+    const Status status = bed_.run_task(std::move(opening));
+    ASSERT_TRUE(status) << status.error().message;
+    ASSERT_TRUE(bed_.run_task(store_->read_metadata()) == model_.get_metadata());
+  }
+
+  // A crash during the commit leaves either root.
+  Task<> commit_root(std::string root) {
+    co_await sleep_for(bed_.get_runtime(), std::chrono::microseconds(100));
+    root_ = std::move(root);
+    co_await sleep_for(bed_.get_runtime(), std::chrono::microseconds(100));
+  }
+
+  template <typename T>
+  void run_random_events(const Task<T>& task) {
+    const uint64_t limit = draw_one_in(2) ? 40 : 400;
+    uint64_t remaining_count = random_() % limit;
+    bed_.run_until([&] { return !task.is_running() || remaining_count-- == 0; });
+  }
+
+  // Returns false if the owner crashed, and the next one has opened the previous root.
+  bool try_checkpoint(const CheckpointBatch& batch) {
+    const bool records_lost_writes = has_lost_writes_;
+    Task<Result<std::string>> checkpoint = store_->write_checkpoint(batch);
+    run_random_events(checkpoint);
+    start_read(model_.choose_range(random_));
+    if (!faulty_shelf_ && draw_one_in(4)) inject_fault();
+    if (draw_one_in(8)) {
+      run_random_events(checkpoint);
+      checkpoint = {};
+      reopen_store();
+      return false;
+    }
+    const Result<std::string> root = bed_.run_task(std::move(checkpoint));
+    EXPECT_TRUE(root) << root.error().message;
+    start_read(model_.choose_range(random_));
+    if (draw_one_in(10)) {
+      reopen_store();
+      return false;
+    }
+    root_ = root.value_or("");
+    model_ = next_model_;
+    if (draw_one_in(10)) {
+      reopen_store();
+    } else {
+      confirm_checkpoint(records_lost_writes);
+    }
+    wait_for_reads();
+    return true;
+  }
+
+  void confirm_checkpoint(bool records_lost_writes) {
+    store_->confirm_checkpoint();
+    if (!records_lost_writes) return;
+    has_lost_writes_ = false;
+    disks_.clear_lost_writes();
+  }
+
+  void commit_batch(const CheckpointBatch& batch) {
+    const Result<std::string> root = bed_.run_task(store_->write_checkpoint(batch));
+    ASSERT_TRUE(root) << root.error().message;
+    root_ = *root;
+    confirm_checkpoint(has_lost_writes_);
+  }
+
+  void start_read(BlockRange range) {
+    auto actual = std::make_unique<Bytes>(range.block_count * kBlockSize, std::byte{0xee});
+    const MutableByteSpan destination(*actual);
+    ++pending_read_count_;
+    store_->read_blocks(
+        range, destination,
+        [this, range, actual = std::move(actual), before = model_.get_contents(range),
+         was_readable = model_.is_readable(range)](const Status& status) {
+          --pending_read_count_;
+          SCOPED_TRACE(fmt::format("volume {}, block {}", range.volume_id, range.first_block));
+          if (was_readable == next_model_.is_readable(range)) {
+            EXPECT_EQ(status.has_value(), was_readable) << (status ? "" : status.error().message);
+          }
+          EXPECT_TRUE(!status ||
+                      is_each_sector_from(*actual, before, next_model_.get_contents(range)));
+        });
+  }
+
+  void wait_for_reads() {
+    ASSERT_TRUE(bed_.run_until([this] { return pending_read_count_ == 0; }));
+  }
+
+  void verify_contents() {
+    if (has_failed()) return;
+    constexpr uint64_t kBlocksPerRead = 10;
+    for (const BlockRange range : model_.list_ranges()) {
+      for (uint64_t offset = 0; offset < range.block_count; offset += kBlocksPerRead) {
+        start_read({range.volume_id, range.first_block + offset,
+                    std::min(kBlocksPerRead, range.block_count - offset)});
+      }
+    }
+    wait_for_reads();
+  }
+
+  void save_disk_images() {
+    for (const DiskAddress disk : disks_.list_disks()) {
+      old_images_[disk] = disks_.get_disk_image(disk);
+    }
+  }
+
+  void inject_fault() {
+    const size_t shelf_index = faulty_shelf_.emplace(random_() % kShelfCount);
+    const std::vector<DiskAddress> shelf_disks = disks_.list_shelf_disks(shelf_index);
+    switch (random_() % 5) {
+      case 0:
+        disks_.set_shelf_available(shelf_index, false);
+        break;
+      case 1:
+        disks_.set_shelf_frozen(shelf_index, true);
+        break;
+      case 2:
+        for (const DiskAddress disk : shelf_disks) disks_.replace_disk(disk);
+        break;
+      case 3:
+        has_lost_writes_ = true;
+        for (const DiskAddress disk : shelf_disks) disks_.roll_back_disk(disk, old_images_[disk]);
+        break;
+      default:
+        disks_.get_options().write_failure_probability = 0.005;
+    }
+  }
+
+  void heal_shelf() {
+    disks_.get_options().write_failure_probability = 0;
+    disks_.set_shelf_frozen(*faulty_shelf_, false);
+    disks_.set_shelf_available(*faulty_shelf_, true);
+    const auto is_repaired = [this] { return store_->get_usage().degraded_bytes == 0; };
+    size_t checkpoint_count = 0;
+    while (!has_failed() && (checkpoint_count == 0 || !is_repaired())) {
+      ASSERT_TRUE(bed_.run_until([&] {
+        return has_lost_writes_ || is_repaired() || bed_.take_checkpoint_request();
+      })) << "the store neither repairs itself nor requests a checkpoint";
+      commit_batch({.metadata = model_.get_metadata()});
+      ASSERT_LT(++checkpoint_count, 1000) << "the repair does not end";
+    }
+    // The last repairs are durable only after another checkpoint.
+    if (!has_failed()) commit_batch({.metadata = model_.get_metadata()});
+    faulty_shelf_.reset();
+  }
+
+  void verify_deletion_frees_space() {
+    if (has_failed()) return;
+    CheckpointBatch batch;
+    for (const VolumeId volume_id : model_.get_volume_ids()) {
+      batch.volume_operations.push_back({volume_id, 0});
+    }
+    commit_batch(batch);
+    for (size_t count = 0; count < 1000 && bed_.take_checkpoint_request(); ++count)
+      commit_batch({});
+    EXPECT_EQ(store_->get_usage().used_bytes, 0);
+  }
+
+  const StoreConformanceOptions& options_;
+  std::mt19937_64 random_;
+  StoreTestBed bed_;
+  MemoryDiskArray& disks_;
+  std::unique_ptr<Store> store_;
+  std::string root_;
+  StoreModel model_;       // As of root_.
+  StoreModel next_model_;  // With the batch that is being written.
+  size_t pending_read_count_ = 0;
+  std::optional<size_t> faulty_shelf_;
+  bool has_lost_writes_ = false;
+  std::map<DiskAddress, MemoryDiskArray::DiskImage> old_images_;
+};
+
+}  // namespace
+
+void check_store_conformance(const StoreConformanceOptions& options, uint64_t seed) {
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  ConformanceRun(options, seed).run_checks();
+}
+
+}  // namespace pairstore

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "unit/store/support/store_test_bed.h"
+
+namespace pairstore {
+
+// A CheckpointBatch and the memory that it refers to.
+struct OwnedBatch {
+  CheckpointBatch batch;
+  std::deque<MemoryDiskArray::Block> blocks;
+  Bytes metadata;
+};
+
+// The expected contents of a Store with a few volumes, which together stay below 4 MiB.
+class StoreModel {
+ public:
+  // Returns a random batch, and applies it to the model.
+  std::unique_ptr<OwnedBatch> apply_random_batch(std::mt19937_64& random, bool may_clone);
+
+  [[nodiscard]] BlockRange choose_range(std::mt19937_64& random) const;
+  // Returns every range that batches can change.
+  [[nodiscard]] std::vector<BlockRange> list_ranges() const;
+  [[nodiscard]] bool is_readable(BlockRange range) const;
+  [[nodiscard]] Bytes get_contents(BlockRange range) const;
+  [[nodiscard]] const Bytes& get_metadata() const { return metadata_; }
+  [[nodiscard]] std::span<const VolumeId> get_volume_ids() const { return volume_ids_; }
+
+ private:
+  void erase_range(BlockRange range);
+  VolumeOperation replace_volume(VolumeId target_id, VolumeId source_id);
+
+  std::array<VolumeId, 3> volume_ids_{1, 2, 3};
+  VolumeId next_volume_id_ = 4;
+  std::map<std::pair<VolumeId, uint64_t>, uint64_t> values_;  // Arguments of make_test_block().
+  Bytes metadata_;
+};
+
+}  // namespace pairstore

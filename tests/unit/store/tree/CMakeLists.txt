@@ -1,0 +1,1 @@
+pairstore_add_test(buffered_tree pairstore_store_tree pairstore_store_support)

@@ -1,0 +1,1 @@
+pairstore_add_test(store_worker pairstore_store_worker pairstore_shelf_server pairstore_runtime_linux)

@@ -1,1 +1,0 @@
-pairstore_add_test(store_worker pairstore_store_worker pairstore_shelf pairstore_uring)

@@ -1,1 +1,0 @@
-pairstore_add_test(stripes pairstore_stripes pairstore_store_support)

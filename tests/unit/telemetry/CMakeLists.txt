@@ -1,0 +1,1 @@
+pairstore_add_test(monitoring pairstore_protocol_api pairstore_controller pairstore_telemetry_metrics)

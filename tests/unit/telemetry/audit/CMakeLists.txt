@@ -1,0 +1,1 @@
+pairstore_add_test(audit pairstore_telemetry_audit pairstore_runtime_linux)

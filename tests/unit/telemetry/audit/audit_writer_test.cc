@@ -1,0 +1,36 @@
+#include "telemetry/audit/audit_writer.h"
+
+#include <fstream>
+
+#include "unit/runtime/linux/runtime_fixture.h"
+
+namespace pairstore {
+namespace {
+
+using AuditWriterTest = RuntimeFixture;
+
+TEST_F(AuditWriterTest, RefusalsOfOneHostAreCountedAndDisplaceNoOtherEvent) {
+  constexpr uint64_t kRefusalCount = 10 * AuditWriter::kMaxRefusalCount;
+  const Status refusal = make_error(ErrorCode::kPermissionDenied, "denied");
+  {
+    const AuditWriter writer(AuditLog::open(directory_).value());
+    for (uint64_t index = 0; index < kRefusalCount; ++index) {
+      record_audit_event({.user_name = "first", .action = "read", .result = refusal});
+    }
+    record_audit_event({.user_name = "first", .action = "attach"});
+    record_audit_event({.user_name = "second", .action = "write", .result = refusal});
+  }
+  std::map<std::string, uint64_t> counts;
+  std::ifstream file(get_path("audit.log"));
+  for (std::string line; std::getline(file, line);) {
+    const Json record = Json::parse(line);
+    counts[record.value("action", "omitted")] += record.value("omitted_count", 1U);
+  }
+  EXPECT_GT(counts["omitted"], 0);
+  EXPECT_EQ(counts["read"] + counts["omitted"], kRefusalCount);
+  EXPECT_EQ(counts["attach"], 1);
+  EXPECT_EQ(counts["write"], 1);
+}
+
+}  // namespace
+}  // namespace pairstore

@@ -1,0 +1,1 @@
+pairstore_add_test(http pairstore_telemetry_http)

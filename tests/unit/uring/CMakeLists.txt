@@ -1,1 +1,0 @@
-pairstore_add_test(uring pairstore_uring)

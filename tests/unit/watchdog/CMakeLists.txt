@@ -1,1 +1,0 @@
-pairstore_add_test(watchdog pairstore_watchdog pairstore_dev pairstore_simulated_runtime)
