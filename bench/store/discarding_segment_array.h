@@ -63,7 +63,7 @@ class DiscardingSegmentArray final : public SegmentArray {
     return blocks.size();
   }
 
-  void set_urgency(double /*urgency*/) override {}
+  void set_priority(double /*priority*/) override {}
 
   void confirm_checkpoint() override {
     for (const BlockAddress address : replaced_addresses_) disks_.metadata_blocks.erase(address);

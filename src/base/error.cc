@@ -1,8 +1,5 @@
 #include "base/error.h"
 
-#include <cstdio>
-#include <cstdlib>
-
 namespace pairstore {
 
 std::string_view describe_error_code(ErrorCode code) {
@@ -55,11 +52,6 @@ std::string_view describe_error_code(ErrorCode code) {
       return "volume has moved to another pool";
   }
   return "unknown error code";
-}
-
-void abort_on_broken_invariant(const char* condition, const char* file, int line) {
-  fmt::print(stderr, "{}:{}: invariant violated: {}\n", file, line, condition);
-  std::abort();
 }
 
 }  // namespace pairstore

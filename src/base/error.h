@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "pairstore/error.h"
 
 namespace pairstore {
@@ -20,11 +21,4 @@ std::unexpected<Error> forward_error(const Result<T>& result) {
   return std::unexpected(result.error());
 }
 
-[[noreturn]] void abort_on_broken_invariant(const char* condition, const char* file, int line);
-
 }  // namespace pairstore
-
-// Aborts in every build type. Only for invariants: bad input from a peer is an Error.
-#define PAIRSTORE_CHECK(condition)    \
-  ((condition) ? static_cast<void>(0) \
-               : ::pairstore::abort_on_broken_invariant(#condition, __FILE__, __LINE__))

@@ -8,16 +8,10 @@
 
 namespace pairstore {
 
-// Each mutation removes one safety mechanism, to show that the checks detect its absence.
-enum class Mutation : uint8_t {
-  kNone,
-  kSkipShelfEpochCheck,
-  kSkipMirrorWait,
-  kSkipDuplicateTable,
-  kSkipStaleMailboxWrite,
-  kSkipMailboxWriteBack,
-  kSkipReadOwnershipCheck,
-};
+// The name of a safety mechanism that is removed, to show that the checks detect its absence.
+// tests/simulation/simulator/mutations.h lists the names.
+using Mutation = std::string_view;
+inline constexpr Mutation kNoMutation;
 
 struct CommittedRequest {
   std::string_view pool_name;
@@ -32,7 +26,7 @@ struct CommittedRequest {
 inline constexpr bool kHasTestHooks = true;
 
 struct TestHooks {
-  Mutation mutation = Mutation::kNone;
+  Mutation mutation = kNoMutation;
   std::map<std::string_view, uint64_t> probe_counts;
   // Called for each committed journal record. A later owner may repeat a record.
   std::function<void(const CommittedRequest&)> on_request_committed;

@@ -95,10 +95,10 @@ std::optional<std::string> HandoverPolicy::find_handover_reason(Ownership& owner
 
 bool HandoverPolicy::should_abandon_pool(Ownership& ownership) {
   const proto::PeerStatus* partner = node_.partner.find_standby_status(ownership.get_epoch());
-  const bool is_partner_better_off =
+  const bool only_partner_has_quorum =
       !ownership.get_mailbox().get_reservation().has_voting_majority() && partner != nullptr &&
       partner->can_take_pool();
-  return without_shelves_.update(is_partner_better_off, node_.runtime.get_time()) >
+  return without_shelves_.update(only_partner_has_quorum, node_.runtime.get_time()) >
          node_.get_settings().detection.peer_timeout;
 }
 

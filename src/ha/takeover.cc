@@ -51,7 +51,7 @@ Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
   if (is_in_sync(adopted)) co_return Status();
 
   record_probe("takeover.reads_disk_log");
-  if (!is_mutation_enabled(Mutation::kSkipMailboxWriteBack)) {
+  if (!is_mutation_enabled("mailbox-write-back")) {
     mailbox.update_record([](proto::MailboxRecord& /*record*/) {});
     co_await mailbox.wait_until_durable();
   }
@@ -94,7 +94,7 @@ JournalPosition write_ownership_record(const NodeContext& node, Mailbox& mailbox
   } else if (has_lost_data) {
     committed = decode_position(adopted.checkpoint());
   }
-  if (is_mutation_enabled(Mutation::kSkipMailboxWriteBack) && was_owner && !is_in_sync(adopted) &&
+  if (is_mutation_enabled("mailbox-write-back") && was_owner && !is_in_sync(adopted) &&
       adopted.epoch() != 0) {
     return committed;
   }

@@ -49,7 +49,7 @@ bool Checkpointer::has_sealed_generation() const {
 
 Task<> Checkpointer::run_checkpoints() {
   const double start_delay_share =
-      1 - CheckpointUrgency::get_fill_urgency(dependencies_.state.get_ring());
+      1 - CheckpointPriority::get_fill_priority(dependencies_.state.get_ring());
   co_await sleep_for(dependencies_.clock, kYieldDelay + std::chrono::duration_cast<Duration>(
                                                             kMaxStartDelay * start_delay_share));
   while (true) {
@@ -82,7 +82,7 @@ Task<Status> Checkpointer::checkpoint_oldest_generation() {
   record_probe("checkpoint.started");
   CheckpointBatch batch = generation.index.make_batch(state.get_ring());
   batch.metadata = view_as_bytes(generation.metadata);
-  batch.urgency = urgency_.choose_urgency(state.get_ring());
+  batch.priority = priority_.choose_priority(state.get_ring());
   const Bytes assembled_blocks = co_await assemble_partial_blocks(batch);
   const Result<std::string> root = co_await dependencies_.store.write_checkpoint(batch);
   if (!root) co_return forward_error(root);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pool/checkpoint_urgency.h"
+#include "pool/checkpoint_priority.h"
 #include "pool/journal_writer.h"
 #include "runtime/condition.h"
 
@@ -26,7 +26,7 @@ class Checkpointer {
   void request_checkpoint();
   void handle_seal();
   void handle_commit();
-  [[nodiscard]] CheckpointUrgency& get_urgency() { return urgency_; }
+  [[nodiscard]] CheckpointPriority& get_priority() { return priority_; }
 
   // The duration of the last checkpoint, or of the running one if that is longer.
   [[nodiscard]] Duration get_checkpoint_duration() const;
@@ -39,7 +39,7 @@ class Checkpointer {
   Task<Bytes> assemble_partial_blocks(CheckpointBatch& batch);
 
   Dependencies dependencies_;
-  CheckpointUrgency urgency_;
+  CheckpointPriority priority_;
   bool is_requested_ = false;
   std::optional<uint64_t> awaited_commit_offset_;
   size_t pending_read_count_ = 0;

@@ -59,7 +59,7 @@ Status JournalWriter::append_command(RecordHeader header, const proto::JournalCo
 
 void JournalWriter::seal_generation() {
   const Record boundary = ring_.append_record({.epoch = epoch_, .type = RecordType::kBoundary});
-  PAIRSTORE_CHECK(state_.apply_record(boundary).has_value());
+  PAIRSTORE_CHECK(state_.apply_record(boundary));
   replication_.request_commit();
   on_seal_();
 }

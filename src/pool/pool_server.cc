@@ -97,7 +97,7 @@ void PoolServer::handle_request(const RequestContext& context, ByteSpan payload)
 }
 
 void PoolServer::dispatch_request(const RequestContext& context, ByteSpan payload) {
-  checkpointer_.get_urgency().record_request(context.request);
+  checkpointer_.get_priority().record_request(context.request);
   switch (context.request.opcode) {
     case HostOpcode::kRead:
       clock_.request_polling();

@@ -5,9 +5,9 @@
 
 #include <algorithm>
 #include <map>
-#include <variant>
 
 #include "base/audit.h"
+#include "base/lifetime_guard.h"
 #include "base/logger.h"
 #include "protocol/handshake.h"
 
@@ -88,7 +88,7 @@ class FramedConnection final : public Connection, private StreamHandler {
   [[nodiscard]] bool is_established() const { return !handshake_ && !close_error_; }
 
   size_t handle_data(ByteSpan data) override {
-    const std::weak_ptr lifetime = lifetime_;
+    const LifetimeGuard::Observer lifetime = lifetime_.make_observer();
     ByteSpan remaining = data;
     while (!lifetime.expired() && !close_error_ && (handshake_ || !is_paused_)) {
       ByteSpan body = remaining;
@@ -193,7 +193,7 @@ class FramedConnection final : public Connection, private StreamHandler {
   Bytes deferred_output_;  // Frames sent during the handshake.
   std::optional<Error> close_error_;
   bool is_paused_ = false;
-  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
+  LifetimeGuard lifetime_;
 };
 
 // Owns accepted connections until their handshake ends.

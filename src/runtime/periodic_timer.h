@@ -25,14 +25,14 @@ class PeriodicTimer {
 
 // Measures a peer's silence in ticks of a PeriodicTimer instead of by the clock, so that a process
 // that was itself frozen does not blame the peer.
-class SilenceDetector {
+class InactivityTimer {
  public:
-  void record_activity() { silence_ = Duration::zero(); }
-  void add_tick(Duration interval) { silence_ += interval; }
-  [[nodiscard]] bool has_exceeded(Duration timeout) const { return silence_ > timeout; }
+  void record_activity() { inactivity_ = Duration::zero(); }
+  void add_tick(Duration interval) { inactivity_ += interval; }
+  [[nodiscard]] bool has_exceeded(Duration timeout) const { return inactivity_ > timeout; }
 
  private:
-  Duration silence_{};
+  Duration inactivity_{};
 };
 
 }  // namespace pairstore

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/uuid.h"
 #include "runtime/clock.h"
 #include "runtime/file_system.h"
 #include "runtime/network.h"
@@ -13,6 +14,10 @@ class Runtime : public Clock, public Network, public FileSystem {
  public:
   // Cryptographically secure on Linux, seeded in the simulator.
   virtual uint64_t generate_random() = 0;
+  Uuid generate_uuid() {
+    const uint64_t first_word = generate_random();
+    return Uuid::from_random(first_word, generate_random());
+  }
   // Changes whenever the machine may have lost its page cache.
   [[nodiscard]] virtual uint64_t get_boot_id() const = 0;
   // At most one worker exists at a time.

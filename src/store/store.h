@@ -49,7 +49,7 @@ struct CheckpointBatch {
   std::vector<BlockWrite> writes;         // In any order, without duplicates.
   ByteSpan metadata;                      // Opaque: the volume catalog and the duplicate table.
   // From 0 to 1: how much the checkpoint's speed matters, compared with the latency of other I/O.
-  double urgency = 1;
+  double priority = 1;
 };
 
 // How a volume differs from a base volume before end_block. Both lists are sorted.

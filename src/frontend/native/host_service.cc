@@ -89,7 +89,7 @@ void HostService::handle_frame(uint64_t connection_id, Host& host, FrameType typ
     host.connection->close_with_error(status.error());
     return;
   }
-  host.silence.record_activity();
+  host.inactivity.record_activity();
 
   if (request->opcode == HostOpcode::kKeepalive) {
     send_announcement(host);
@@ -134,16 +134,17 @@ void HostService::send_announcement(const Host& host) const {
 void HostService::handle_tick() {
   host_count_ = 0;
   for (auto& [connection_id, host] : hosts_) {
-    host.silence.add_tick(settings_.heartbeat_interval);
+    host.inactivity.add_tick(settings_.heartbeat_interval);
     // The keepalives of a host that waits for admission are unread, so answer them unprompted.
     if (host.is_paused && host.connection->get_queued_bytes() == 0) {
-      host.silence.record_activity();
+      host.inactivity.record_activity();
       send_announcement(host);
     }
-    if (!host.is_relayed && !host.silence.has_exceeded(settings_.host_timeout)) ++host_count_;
+    if (!host.is_relayed && !host.inactivity.has_exceeded(settings_.host_timeout)) ++host_count_;
   }
   std::erase_if(hosts_, [this](const auto& entry) {
-    return entry.second.silence.has_exceeded(kSilentTimeoutsBeforeClose * settings_.host_timeout);
+    return entry.second.inactivity.has_exceeded(kSilentTimeoutsBeforeClose *
+                                                settings_.host_timeout);
   });
 }
 

@@ -32,7 +32,7 @@ class HostService final : public HostFrontEnd {
     bool is_relayed = false;
     bool is_paused = false;
     uint64_t held_bytes = 0;  // By unanswered requests.
-    SilenceDetector silence;
+    InactivityTimer inactivity;
   };
 
   void handle_frame(uint64_t connection_id, Host& host, FrameType type, ByteSpan body);

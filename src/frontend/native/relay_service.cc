@@ -11,9 +11,10 @@ constexpr size_t kMaxQueuedBytes = kMiB;
 
 RelayService::RelayService(Clock& clock, const Settings::Detection& settings)
     : tick_timer_(clock, settings.heartbeat_interval, [this, &settings] {
-        for (Relay& relay : relays_) relay.silence.add_tick(settings.heartbeat_interval);
-        relays_.remove_if(
-            [&](const Relay& relay) { return relay.silence.has_exceeded(settings.host_timeout); });
+        for (Relay& relay : relays_) relay.inactivity.add_tick(settings.heartbeat_interval);
+        relays_.remove_if([&](const Relay& relay) {
+          return relay.inactivity.has_exceeded(settings.host_timeout);
+        });
       }) {}
 
 void RelayService::add_relay(std::unique_ptr<Connection> host, std::unique_ptr<Connection> partner,
@@ -31,7 +32,7 @@ void RelayService::forward_frames(std::list<Relay>::iterator relay, Connection& 
   source.set_callbacks({
       .on_frame =
           [relay, &source, &destination](FrameType type, ByteSpan body) {
-            relay->silence.record_activity();
+            relay->inactivity.record_activity();
             destination.send_frame(type, {body});
             if (destination.get_queued_bytes() > kMaxQueuedBytes) source.set_reading_paused(true);
           },

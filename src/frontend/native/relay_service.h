@@ -24,7 +24,7 @@ class RelayService {
     std::unique_ptr<Connection> host;
     std::unique_ptr<Connection> partner;
     ConnectionSlot slot;
-    SilenceDetector silence;
+    InactivityTimer inactivity;
   };
 
   void forward_frames(std::list<Relay>::iterator relay, Connection& source,

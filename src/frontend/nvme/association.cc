@@ -43,7 +43,7 @@ void Association::attach_queue(Queue& queue) {
 }
 
 void Association::handle_command(Queue& queue, const Command& command, ByteSpan data) {
-  silence_.record_activity();
+  inactivity_.record_activity();
   if (&queue != &admin_queue_) {
     handle_io_command(queue, command, data);
     return;
@@ -140,7 +140,7 @@ void Association::handle_state_change() {
 }
 
 void Association::handle_tick(Duration interval) {
-  silence_.add_tick(interval);
+  inactivity_.add_tick(interval);
   if (has_missed_keep_alive(kKeepAliveGracePeriod)) close("keep-alive timeout");
   if (session_) session_->postpone_expiry();
 }
@@ -172,7 +172,7 @@ bool Association::is_host_active() const {
 
 bool Association::has_missed_keep_alive(Duration grace_period) const {
   const Duration timeout = admin_.get_keep_alive_timeout();
-  return timeout != Duration::zero() && silence_.has_exceeded(timeout + grace_period);
+  return timeout != Duration::zero() && inactivity_.has_exceeded(timeout + grace_period);
 }
 
 }  // namespace pairstore::nvme

@@ -16,7 +16,7 @@ struct Queue {
   // The queue has authenticated, and it now ends together with its association.
   bool is_attached = false;
   uint64_t held_bytes = 0;  // By unanswered requests.
-  SilenceDetector age;
+  InactivityTimer age;
 };
 
 // A host's admin queue and I/O queues, which NVMe calls a controller.
@@ -75,7 +75,7 @@ class Association {
   AdminQueue admin_;
   std::map<uint16_t, Queue*> io_queues_;  // By queue ID.
   std::unique_ptr<PoolSession> session_;
-  SilenceDetector silence_;
+  InactivityTimer inactivity_;
   bool is_io_closed_ = false;
   bool is_closed_ = false;
 };

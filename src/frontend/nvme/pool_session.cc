@@ -43,7 +43,7 @@ void PoolSession::submit_request(HostRequest request, ByteSpan payload, uint64_t
   request.client_id = client_id_;
   request.first_unanswered = get_first_unanswered();
   request.sequence_number = next_sequence_number_++;
-  PAIRSTORE_CHECK(PoolServer::validate_request(request, payload).has_value());
+  PAIRSTORE_CHECK(PoolServer::validate_request(request, payload));
   pending_requests_[request.sequence_number] = {.held_bytes = &held_bytes,
                                                 .on_reply = std::move(on_reply)};
   held_bytes += FlowControl::get_held_bytes(request);

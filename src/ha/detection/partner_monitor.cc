@@ -37,7 +37,7 @@ void PartnerMonitor::accept_heartbeat_connection(std::unique_ptr<Connection> con
 
 void PartnerMonitor::accept_watchdog_connection(std::unique_ptr<Connection> connection) {
   watchdog_connection_ = std::move(connection);
-  watchdog_silence_.record_activity();
+  watchdog_inactivity_.record_activity();
   watchdog_connection_->set_callbacks({
       .on_frame = [this](FrameType type, ByteSpan body) { handle_report(type, body); },
       .on_close = [this](const Error& /*error*/) { watchdog_connection_.reset(); },
@@ -95,20 +95,21 @@ void PartnerMonitor::request_test_alert() {
 
 void PartnerMonitor::handle_tick() {
   const Settings::Detection& detection = settings_.detection;
-  for (SilenceDetector* silence : {&outgoing_silence_, &incoming_silence_, &watchdog_silence_}) {
+  for (InactivityTimer* silence :
+       {&outgoing_inactivity_, &incoming_inactivity_, &watchdog_inactivity_}) {
     silence->add_tick(detection.heartbeat_interval);
   }
   // A new connection works as soon as a partition heals. TCP's retransmission can take minutes.
-  if (outgoing_silence_.has_exceeded(detection.peer_timeout)) outgoing_connection_.reset();
+  if (outgoing_inactivity_.has_exceeded(detection.peer_timeout)) outgoing_connection_.reset();
   send_heartbeat();
 
-  if (report_ && watchdog_silence_.has_exceeded(kMissedKeepaliveLimit *
-                                                settings_.watchdog.keepalive_interval)) {
+  if (report_ && watchdog_inactivity_.has_exceeded(kMissedKeepaliveLimit *
+                                                   settings_.watchdog.keepalive_interval)) {
     logger_.log_warning("the watchdog of {} is silent", partner_endpoint_.node_name);
     report_.reset();
     callbacks_.on_change();
   }
-  if (status_ && incoming_silence_.has_exceeded(detection.peer_timeout)) {
+  if (status_ && incoming_inactivity_.has_exceeded(detection.peer_timeout)) {
     logger_.log_warning("the link heartbeats of {} have stopped", partner_endpoint_.node_name);
     discard_status();
   }
@@ -116,11 +117,11 @@ void PartnerMonitor::handle_tick() {
 
 void PartnerMonitor::send_heartbeat() {
   if (!outgoing_connection_) {
-    outgoing_silence_.record_activity();
+    outgoing_inactivity_.record_activity();
     outgoing_connection_ = connect_to_partner(Service::kHeartbeat);
     outgoing_connection_->set_callbacks({
         .on_frame = [this](FrameType /*type*/,
-                           ByteSpan /*body*/) { outgoing_silence_.record_activity(); },
+                           ByteSpan /*body*/) { outgoing_inactivity_.record_activity(); },
         .on_close = [this](const Error& /*error*/) { outgoing_connection_.reset(); },
     });
   }
@@ -135,7 +136,7 @@ void PartnerMonitor::handle_heartbeat(FrameType type, ByteSpan body) {
     return;
   }
   incoming_connection_->send_frame(FrameType::kPeerStatusAck, {});
-  incoming_silence_.record_activity();
+  incoming_inactivity_.record_activity();
   const bool has_changed =
       !status_ || get_takeover_inputs(*status_) != get_takeover_inputs(*status);
   if (!status_) logger_.log_info("the link to {} is up", partner_endpoint_.node_name);
@@ -153,7 +154,7 @@ void PartnerMonitor::handle_report(FrameType type, ByteSpan body) {
     return;
   }
   watchdog_connection_->send_message(FrameType::kWatchdogReply, proto::WatchdogReply());
-  watchdog_silence_.record_activity();
+  watchdog_inactivity_.record_activity();
   const bool is_test_alert = report->is_test_alert();
   if (is_test_alert) ++test_alert_count_;
   const auto previous_alert = get_alert();

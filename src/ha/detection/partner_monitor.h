@@ -59,16 +59,16 @@ class PartnerMonitor {
   Callbacks callbacks_;
 
   std::unique_ptr<Connection> outgoing_connection_;
-  SilenceDetector outgoing_silence_;
+  InactivityTimer outgoing_inactivity_;
   proto::PeerStatus sent_status_;
 
   std::unique_ptr<Connection> incoming_connection_;
-  SilenceDetector incoming_silence_;
+  InactivityTimer incoming_inactivity_;
   std::optional<proto::PeerStatus> status_;
   TimePoint status_change_time_;
 
   std::unique_ptr<Connection> watchdog_connection_;
-  SilenceDetector watchdog_silence_;
+  InactivityTimer watchdog_inactivity_;
   std::optional<proto::WatchdogReport> report_;
   TimePoint reported_state_time_;  // When the partner entered the state in report_.
   uint64_t test_alert_count_ = 0;

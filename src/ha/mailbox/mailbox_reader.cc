@@ -23,7 +23,7 @@ MailboxReader::MailboxReader(Clock& clock, const PoolLocator& pool, ShelfClients
       reply_condition_(clock),
       tick_timer_(clock, pool.get_settings().detection.heartbeat_interval, [this] {
         for (ShelfView& view : views_) {
-          view.heartbeat_silence.add_tick(pool_.get_settings().detection.heartbeat_interval);
+          view.heartbeat_inactivity.add_tick(pool_.get_settings().detection.heartbeat_interval);
         }
       }) {}
 
@@ -84,13 +84,13 @@ proto::MailboxRecord MailboxReader::find_newest_record(proto::MailboxRecord newe
 void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfState> state) {
   ShelfView& view = views_[shelf_index];
   if (!state || !view.state || state->heartbeat_count() != view.state->heartbeat_count()) {
-    view.heartbeat_silence.record_activity();
+    view.heartbeat_inactivity.record_activity();
   }
   view.has_seen_heartbeat =
       state && view.state && state->reservation().epoch() == view.state->reservation().epoch() &&
       (view.has_seen_heartbeat || state->heartbeat_count() > view.state->heartbeat_count());
   view.is_owner_silent =
-      view.heartbeat_silence.has_exceeded(pool_.get_settings().detection.peer_timeout);
+      view.heartbeat_inactivity.has_exceeded(pool_.get_settings().detection.peer_timeout);
   if (state) {
     view.record = decode_mailbox_record(*state);
     update_known_versions(known_versions_, shelf_index, view.record);

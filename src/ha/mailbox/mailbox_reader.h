@@ -32,7 +32,7 @@ class MailboxReader {
     std::optional<proto::ShelfState> state;
     proto::MailboxRecord record;  // Decoded from state.
     size_t pending_count = 0;
-    SilenceDetector heartbeat_silence;
+    InactivityTimer heartbeat_inactivity;
     bool is_owner_silent = false;
     bool has_seen_heartbeat = false;  // Under the reservation in state.
   };

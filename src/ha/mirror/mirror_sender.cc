@@ -38,8 +38,8 @@ void MirrorSender::send_records(uint64_t check_id, const JournalPosition& commit
 
 void MirrorSender::handle_tick(const Settings::Detection& settings) {
   if (failure_) return;
-  silence_.add_tick(settings.heartbeat_interval);
-  if (silence_.has_exceeded(settings.peer_timeout)) {
+  inactivity_.add_tick(settings.heartbeat_interval);
+  if (inactivity_.has_exceeded(settings.peer_timeout)) {
     record_probe("mirror.timeout");
     fail({.code = ErrorCode::kTimeout,
           .message = "no acknowledgement within detection.peer_timeout"});
@@ -81,7 +81,7 @@ void MirrorSender::handle_frame(FrameType type, ByteSpan body) {
     fail({.code = ErrorCode::kProtocolError, .message = "malformed mirror acknowledgement"});
     return;
   }
-  silence_.record_activity();
+  inactivity_.record_activity();
   is_accepted_ = true;
   acknowledged_offset_ = ack->head_offset;
   confirmed_check_id_ = ack->check_id;

@@ -44,7 +44,7 @@ class MirrorSender {
   uint64_t sent_check_id_ = 0;
   uint64_t confirmed_check_id_ = 0;
   JournalPosition committed_;
-  SilenceDetector silence_;
+  InactivityTimer inactivity_;
 };
 
 }  // namespace pairstore

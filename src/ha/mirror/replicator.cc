@@ -147,7 +147,7 @@ Task<> Replicator::mark_mirror_stale() {
   if (failure.code == ErrorCode::kTimeout) co_await mailbox_.wait_until_majority_answers();
   const bool was_logging = disk_log_.is_running();
   if (!was_logging) disk_log_.start(get_committed_position().offset);
-  if (!is_mutation_enabled(Mutation::kSkipStaleMailboxWrite)) {
+  if (!is_mutation_enabled("stale-mailbox-write")) {
     update_record([&](proto::MailboxRecord& record) {
       record.set_mirror_state(proto::MIRROR_STATE_STALE);
       if (!was_logging)
@@ -194,14 +194,14 @@ void Replicator::flush_records() {
     if (!is_in_sync()) mailbox_.start_check(started_check_id_);
   }
   if (mirror_) mirror_->send_records(started_check_id_, get_committed_position());
-  if (is_mutation_enabled(Mutation::kSkipMirrorWait)) advance_commit();
+  if (is_mutation_enabled("mirror-wait")) advance_commit();
 }
 
 uint64_t Replicator::get_commit_limit() const {
   uint64_t limit =
       disk_log_.is_running() ? disk_log_.get_durable_offset() : ring_.get_head().offset;
   if (is_mirror_required_) {
-    if (is_mutation_enabled(Mutation::kSkipMirrorWait)) return limit;
+    if (is_mutation_enabled("mirror-wait")) return limit;
     limit = std::min(limit, mirror_->get_acknowledged_offset());
   } else if (catch_up_base_offset_ && is_mirror_working()) {
     // Hosts get half of the link's rate, so the partner catches up under any load.

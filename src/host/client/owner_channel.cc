@@ -72,7 +72,7 @@ void OwnerChannel::connect_path(Path& path, size_t first_hop_index, Service serv
   path.connection->set_callbacks(
       {.on_frame = [this, &path](FrameType type, ByteSpan body) { handle_frame(path, type, body); },
        .on_close = [this, &path](const Error& error) { handle_close(path, error); }});
-  path.connection_silence.record_activity();
+  path.connection_inactivity.record_activity();
 }
 
 void OwnerChannel::reconnect_path(Path& path) {
@@ -84,8 +84,8 @@ void OwnerChannel::reconnect_path(Path& path) {
 }
 
 void OwnerChannel::handle_frame(Path& path, FrameType type, ByteSpan body) {
-  path.connection_silence.record_activity();
-  path.path_silence.record_activity();
+  path.connection_inactivity.record_activity();
+  path.path_inactivity.record_activity();
   if (type == FrameType::kHostReply) {
     if (const auto reply = consume_struct<HostReply>(body)) {
       // A request that was sent on another path is resent to the owner, which answers it too.
@@ -178,10 +178,10 @@ void OwnerChannel::handle_tick() {
   const Duration interval = host_timeout_ / kTicksPerHostTimeout;
   const HostRequest keepalive{.client_id = keepalive_client_id_, .opcode = HostOpcode::kKeepalive};
   for (Path& path : paths_) {
-    path.path_silence.add_tick(interval);
-    path.connection_silence.add_tick(interval);
+    path.path_inactivity.add_tick(interval);
+    path.connection_inactivity.add_tick(interval);
     if (!path.connection) continue;
-    if (path.connection_silence.has_exceeded(host_timeout_)) {
+    if (path.connection_inactivity.has_exceeded(host_timeout_)) {
       handle_close(path, {ErrorCode::kTimeout,
                           fmt::format("no answer for {}", format_duration(host_timeout_))});
     } else if (path.announcement) {
@@ -218,7 +218,7 @@ void OwnerChannel::update_relay() {
   if (owner_path_ || relay.connection || relay.reconnect_timer->is_pending()) return;
   for (size_t index = 0; index < kControllerCount; ++index) {
     const Path& path = paths_[index];
-    const bool is_cut_off = !path.announcement && path.path_silence.has_exceeded(host_timeout_);
+    const bool is_cut_off = !path.announcement && path.path_inactivity.has_exceeded(host_timeout_);
     if (is_cut_off && paths_[1 - index].announcement) {
       relay.controller_index = index;
       connect_path(relay, 1 - index, Service::kRelay);

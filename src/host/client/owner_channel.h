@@ -52,8 +52,8 @@ class OwnerChannel {
     std::optional<proto::OwnerAnnouncement> announcement;  // The latest on this connection.
     std::optional<Error> error;  // Why the last connection ended, until the next announcement.
     bool is_refused = false;     // The last handshake failed because of the secret or the version.
-    SilenceDetector connection_silence;
-    SilenceDetector path_silence;  // Continues across connections.
+    InactivityTimer connection_inactivity;
+    InactivityTimer path_inactivity;  // Continues across connections.
     Duration reconnect_delay{};
     std::unique_ptr<Timer> reconnect_timer;
   };

@@ -59,7 +59,7 @@ class RequestDispatcher {
   ClientId client_id_ = 0;
   bool is_session_ready_ = false;
   uint64_t resend_count_ = 0;
-  SilenceDetector stall_detector_;
+  InactivityTimer stall_detector_;
   std::string logged_stall_reason_;  // Empty unless a stall has been logged and has not ended.
   Condition idle_condition_;
   std::unique_ptr<Timer> retry_timer_;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/remote_task_runner.h"
 #include "host/nbd/transmission_server.h"
 
 namespace pairstore {
@@ -16,9 +17,10 @@ class Worker final : public nbd::ConnectionServer {
   Worker(UringRuntime& listener_runtime, std::unique_ptr<UringRuntime> runtime,
          std::span<const VolumeDescription> volumes, const std::string& instance_name,
          const NbdLimits& limits)
-      : listener_runtime_(listener_runtime),
-        runtime_(std::move(runtime)),
+      : runtime_(std::move(runtime)),
         server_(*runtime_, create_exports(volumes, instance_name), limits),
+        task_runner_(std::bind_front(&UringRuntime::post, runtime_.get()),
+                     std::bind_front(&UringRuntime::post, &listener_runtime)),
         thread_([this] { runtime_->run(); }) {}
 
   ~Worker() override { runtime_->stop(); }
@@ -29,13 +31,14 @@ class Worker final : public nbd::ConnectionServer {
 
   Task<Status> serve_connection(std::unique_ptr<Stream> stream,
                                 nbd::NegotiatedExport negotiated) override {
-    return run_on_thread([this, detached = detach_stream(std::move(stream)), negotiated]() mutable {
-      return serve_detached_stream(std::move(detached), negotiated);
-    });
+    return task_runner_.run_task<Status>(
+        [this, detached = detach_stream(std::move(stream)), negotiated]() mutable {
+          return serve_detached_stream(std::move(detached), negotiated);
+        });
   }
 
   Task<> shut_down(Duration timeout, bool keeps_claims) override {
-    const auto task = run_on_thread(
+    const auto task = task_runner_.run_task<Status>(
         [this, timeout, keeps_claims] { return drain_connections(timeout, keeps_claims); });
     co_await task;
   }
@@ -47,8 +50,6 @@ class Worker final : public nbd::ConnectionServer {
   }
 
  private:
-  using StartTask = std::move_only_function<Task<Status>()>;
-
   [[nodiscard]] MetricSnapshot take_metric_snapshot() const {
     std::map<std::string, PoolClientStatistics> totals;
     for (const auto& [pool_name, client] : pool_clients_) {
@@ -79,21 +80,6 @@ class Worker final : public nbd::ConnectionServer {
     return exports;
   }
 
-  Task<Status> run_on_thread(StartTask start_task) {
-    Completion<Status> completion;
-    runtime_->post([this, start_task = std::move(start_task),
-                    on_complete = completion.make_callback()]() mutable {
-      std::erase_if(tasks_, std::not_fn(&Task<>::is_running));
-      tasks_.push_back(report_result(start_task(), std::move(on_complete)));
-    });
-    co_return co_await completion;
-  }
-
-  Task<> report_result(Task<Status> task, Callback<Status> on_complete) {
-    const Status status = co_await task;
-    listener_runtime_.post(std::bind_front(std::move(on_complete), status));
-  }
-
   Task<Status> serve_detached_stream(DetachedStream detached, nbd::NegotiatedExport negotiated) {
     auto stream = runtime_->adopt_stream(std::move(detached));
     if (!stream) co_return forward_error(stream);
@@ -106,13 +92,12 @@ class Worker final : public nbd::ConnectionServer {
     co_return Status();
   }
 
-  UringRuntime& listener_runtime_;
   std::unique_ptr<UringRuntime> runtime_;
-  // While thread_ runs, only it uses these four.
+  // While thread_ runs, only it uses clients_, pool_clients_ and server_.
   std::deque<ClusterClient> clients_;
   std::vector<std::pair<std::string, const PoolClient*>> pool_clients_;  // With each pool's name.
   nbd::TransmissionServer server_;
-  std::vector<Task<>> tasks_;
+  RemoteTaskRunner task_runner_;
   std::jthread thread_;
 };
 

@@ -18,9 +18,4 @@ ClientThread::~ClientThread() {
   runtime_->stop();
 }
 
-void ClientThread::retain_task(Task<> task) {
-  std::erase_if(tasks_, std::not_fn(&Task<>::is_running));
-  tasks_.push_back(std::move(task));
-}
-
 }  // namespace pairstore

@@ -2,8 +2,8 @@
 
 #include <future>
 #include <thread>
-#include <vector>
 
+#include "base/task_set.h"
 #include "host/client/cluster_client.h"
 #include "runtime/linux/uring_runtime.h"
 
@@ -36,7 +36,7 @@ class ClientThread {
 
   // These two are for the event loop's thread only.
   ClusterClient& get_client() { return client_; }
-  void retain_task(Task<> task);
+  void retain_task(Task<> task) { tasks_.add_task(std::move(task)); }
 
  private:
   [[nodiscard]] bool is_current_thread() const {
@@ -46,7 +46,7 @@ class ClientThread {
   std::unique_ptr<UringRuntime> runtime_;
   ClusterConfig cluster_;
   ClusterClient client_;
-  std::vector<Task<>> tasks_;
+  TaskSet tasks_;
   std::jthread thread_;
 };
 

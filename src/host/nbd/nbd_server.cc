@@ -1,6 +1,7 @@
 #include "host/nbd/nbd_server.h"
 
 #include "base/logger.h"
+#include "base/task_set.h"
 #include "host/nbd/transmission_server.h"
 
 namespace pairstore {
@@ -32,14 +33,13 @@ class ListeningServer final : public NbdServer {
  private:
   void add_connection(std::unique_ptr<Stream> stream) {
     if (is_stopping_) return;
-    std::erase_if(connection_tasks_, std::not_fn(&Task<>::is_running));
-    const bool is_full = connection_tasks_.size() >= max_connection_count_;
+    const bool is_full = connection_tasks_.get_running_count() >= max_connection_count_;
     if (is_full && !is_refusing_) {
       logger_.log_warning("refusing connections above the limit of {}; start another gateway",
                           max_connection_count_);
     }
     is_refusing_ = is_full;
-    if (!is_full) connection_tasks_.push_back(run_connection(std::move(stream)));
+    if (!is_full) connection_tasks_.add_task(run_connection(std::move(stream)));
   }
 
   Task<> run_connection(std::unique_ptr<Stream> stream) {
@@ -68,7 +68,7 @@ class ListeningServer final : public NbdServer {
   // which would turn its unanswered requests into errors that a client does not retry.
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<nbd::ConnectionServer> connection_server_;
-  std::vector<Task<>> connection_tasks_;
+  TaskSet connection_tasks_;
 };
 
 }  // namespace

@@ -72,14 +72,13 @@ Status PoolGateway::execute_command(const PoolLocator& pool, const proto::Comman
 void PoolGateway::cancel_tasks() {
   runtime_->post([this] {
     is_cancelled_ = true;
-    tasks_.clear();
+    tasks_.cancel_tasks();
   });
 }
 
 void PoolGateway::start_task(std::move_only_function<Task<>(Runtime&)> start) {
   runtime_->post([this, start = std::move(start)]() mutable {
-    tasks_.remove_if(std::not_fn(&Task<>::is_running));
-    if (!is_cancelled_) tasks_.push_back(start(*runtime_));
+    if (!is_cancelled_) tasks_.add_task(start(*runtime_));
     start = nullptr;
   });
 }

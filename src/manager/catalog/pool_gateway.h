@@ -1,10 +1,10 @@
 #pragma once
 
 #include <future>
-#include <list>
 #include <map>
 #include <thread>
 
+#include "base/task_set.h"
 #include "host/client/pool_client.h"
 #include "runtime/linux/uring_runtime.h"
 
@@ -78,7 +78,7 @@ class PoolGateway {
   // These four belong to the event loop thread.
   std::map<std::string, std::shared_ptr<PoolClient>> clients_;  // By pool name.
   std::map<std::string, size_t> call_counts_;                   // Likewise.
-  std::list<Task<>> tasks_;
+  TaskSet tasks_;
   bool is_cancelled_ = false;
   std::jthread thread_;
 };

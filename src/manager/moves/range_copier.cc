@@ -7,7 +7,6 @@ namespace {
 
 constexpr size_t kMaxRequestCount = 512;
 constexpr uint64_t kMaxBufferedBytes = 8 * kMiB;
-constexpr Duration kBurstDuration = std::chrono::milliseconds(10);
 
 }  // namespace
 
@@ -59,9 +58,9 @@ Task<Status> RangeCopier::wait_for_requests() {
 Task<> RangeCopier::reserve_request(uint64_t buffer_size) {
   if (bytes_per_second_ != 0) {
     const TimePoint now = clock_.get_time();
-    next_request_time_ = std::max(next_request_time_, now - kBurstDuration) +
-                         Duration(buffer_size * std::nano::den / bytes_per_second_);
-    if (next_request_time_ > now) co_await sleep_for(clock_, next_request_time_ - now);
+    rate_limiter_.charge_cost(divide_by_rate(buffer_size, bytes_per_second_), now);
+    const Duration delay = rate_limiter_.get_delay(now);
+    if (delay > Duration::zero()) co_await sleep_for(clock_, delay);
   }
   while (request_count_ == kMaxRequestCount || buffered_bytes_ + buffer_size > kMaxBufferedBytes) {
     co_await condition_.wait();

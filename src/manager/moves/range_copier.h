@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/rate_limiter.h"
 #include "host/client/pool_client.h"
 #include "runtime/condition.h"
 
@@ -68,7 +69,7 @@ class RangeCopier {
   size_t request_count_ = 0;
   uint64_t buffered_bytes_ = 0;
   uint64_t bytes_per_second_ = 0;
-  TimePoint next_request_time_ = TimePoint::min();
+  RateLimiter rate_limiter_{/*burst_duration=*/std::chrono::milliseconds(10)};
 };
 
 }  // namespace pairstore

@@ -27,8 +27,7 @@ void add_ranges(const std::vector<BlockRange>& ranges, uint64_t volume_size,
 }  // namespace
 
 void MoveQueryHandler::handle_query(const RequestContext& context, ByteSpan payload) {
-  tasks_.remove_if([](const Task<>& task) { return !task.is_running(); });
-  tasks_.push_back(send_result(context, answer_query(context, payload)));
+  tasks_.add_task(send_result(context, answer_query(context, payload)));
 }
 
 Task<> MoveQueryHandler::send_result(RequestContext context, Task<QueryResult> task) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/task_set.h"
 #include "pool/checkpointer.h"
 #include "pool/moves/export_tracker.h"
 
@@ -33,7 +34,7 @@ class MoveQueryHandler {
   [[nodiscard]] Task<QueryResult> find_changes(proto::MoveQuery::FindChanges query) const;
 
   Dependencies dependencies_;
-  std::list<Task<>> tasks_;
+  TaskSet tasks_;
 };
 
 // Sets QueryResult.moving_names.

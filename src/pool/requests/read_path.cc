@@ -36,8 +36,7 @@ void ReadPath::handle_read(const RequestContext& context) {
 
 void ReadPath::handle_map_allocation(const RequestContext& context) {
   if (find_readable_volume(context) == nullptr) return;
-  map_tasks_.remove_if([](const Task<>& task) { return !task.is_running(); });
-  map_tasks_.push_back(send_allocation_map(context));
+  map_tasks_.add_task(send_allocation_map(context));
 }
 
 void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include <list>
-
+#include "base/task_set.h"
 #include "pool/encryption/block_cipher.h"
 #include "pool/requests/reply_queue.h"
 #include "pool/state/pool_state.h"
@@ -29,7 +28,7 @@ class ReadPath {
   Store& store_;
   BlockCipher& cipher_;
   ReplyQueue& replies_;
-  std::list<Task<>> map_tasks_;
+  TaskSet map_tasks_;
 };
 
 }  // namespace pairstore

@@ -21,7 +21,7 @@ void ReplyQueue::hold_read_reply(const std::shared_ptr<ReadReply>& reply,
     record_probe("read.waits_for_commit");
     reads_by_required_offset_.emplace(required_offset, reply);
   }
-  if (is_mutation_enabled(Mutation::kSkipReadOwnershipCheck)) {
+  if (is_mutation_enabled("read-ownership-check")) {
     meet_condition(*reply);
   } else {
     reads_by_check_id_.emplace_back(replication_.request_ownership_check(), reply);

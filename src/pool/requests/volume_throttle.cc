@@ -1,5 +1,6 @@
 #include "pool/requests/volume_throttle.h"
 
+#include "base/rate_limiter.h"
 #include "base/test_hooks.h"
 
 namespace pairstore {
@@ -7,11 +8,6 @@ namespace {
 
 // An idle volume may use this much of its allowance at once.
 constexpr Duration kBucketDuration = std::chrono::milliseconds(100);
-
-Duration divide_by_rate(uint64_t amount, uint64_t amount_per_second) {
-  if (amount_per_second == 0) return Duration::zero();
-  return Duration(amount * std::nano::den / amount_per_second);
-}
 
 }  // namespace
 

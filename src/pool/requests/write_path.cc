@@ -10,7 +10,7 @@
 namespace pairstore {
 namespace {
 
-constexpr Duration kMinPacingHorizon = std::chrono::milliseconds(50);
+constexpr Duration kMinPacingWindow = std::chrono::milliseconds(50);
 constexpr Duration kPacingBurst = std::chrono::milliseconds(1);
 // Paced requests are admitted this far ahead of the rate, so that they share system calls.
 constexpr Duration kPacingInterval = std::chrono::milliseconds(1);
@@ -155,7 +155,7 @@ bool WritePath::try_execute_block_request(const RequestContext& context, ByteSpa
   const std::optional<uint64_t> allocation_bytes = *space;
   if (!allocation_bytes) {
     record_probe("write.waits_for_pool_space");
-    checkpointer_.get_urgency().record_blocked_write();
+    checkpointer_.get_priority().record_blocked_write();
     checkpointer_.request_checkpoint();
     return false;
   }
@@ -208,7 +208,7 @@ void WritePath::open_session(const RequestContext& context, ByteSpan payload) {
   request->set_credential_id(context.credential_id);
   if (sessions_.find_client(*request) == 0) {
     Status admission = state_.get_access().check_credential(context.credential_id);
-    if (admission) admission = make_session_space(context.credential_id);
+    if (admission) admission = evict_session_if_full(context.credential_id);
     if (!admission) {
       replies_.send_read_reply(context, forward_error(admission), ring_.get_head().offset);
       return;
@@ -227,7 +227,7 @@ void WritePath::open_session(const RequestContext& context, ByteSpan payload) {
                            ring_.get_head().offset);
 }
 
-Status WritePath::make_session_space(CredentialId credential_id) {
+Status WritePath::evict_session_if_full(CredentialId credential_id) {
   const Settings& settings = pool_.get_settings();
   const bool is_administrator = credential_id == kAdministratorCredentialId;
   if (sessions_.get_session_count() < settings.session.max_count &&
@@ -301,13 +301,14 @@ void WritePath::charge_admission_rate(uint64_t record_size) {
     next_admission_time_.reset();
     return;
   }
-  const Duration horizon = std::max(checkpointer_.get_checkpoint_duration(), kMinPacingHorizon);
+  const Duration pacing_window =
+      std::max(checkpointer_.get_checkpoint_duration(), kMinPacingWindow);
   const double share = static_cast<double>(record_size) /
                        static_cast<double>(writer_.get_available_bytes() + record_size);
   const TimePoint earliest = clock_.get_wake_time() - kPacingBurst;
   next_admission_time_ =
       std::max(next_admission_time_.value_or(earliest), earliest) +
-      std::min(std::chrono::duration_cast<Duration>(horizon * share), kMinPacingHorizon);
+      std::min(std::chrono::duration_cast<Duration>(pacing_window * share), kMinPacingWindow);
 }
 
 void WritePath::expire_sessions() {
@@ -324,7 +325,7 @@ void WritePath::expire_session(ClientId client_id) {
   record_probe("sessions.expired");
   proto::JournalCommand command;
   command.set_expire_client_id(client_id);
-  PAIRSTORE_CHECK(writer_.append_command({}, command).has_value());
+  PAIRSTORE_CHECK(writer_.append_command({}, command));
 }
 
 }  // namespace pairstore

@@ -45,7 +45,7 @@ class WritePath {
   void execute_command(const RequestContext& context, ByteSpan payload);
   void open_session(const RequestContext& context, ByteSpan payload);
   // At a limit, expires a session of the same credential, or for the administrator any session.
-  Status make_session_space(CredentialId credential_id);
+  Status evict_session_if_full(CredentialId credential_id);
   void audit_change(const RequestContext& context, std::string action) const;
   void refuse_request(const RequestContext& context, const Error& error);
   void send_reply(const RequestContext& context, Status status);

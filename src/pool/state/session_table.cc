@@ -76,7 +76,7 @@ Result<std::optional<ErrorCode>> SessionTable::find_result(ClientId client_id,
                                                            uint64_t sequence_number) const {
   const auto found = find_session(client_id);
   if (!found) return forward_error(found);
-  if (is_mutation_enabled(Mutation::kSkipDuplicateTable)) return std::nullopt;
+  if (is_mutation_enabled("duplicate-table")) return std::nullopt;
   const Session& session = **found;
   if (sequence_number < session.first_unanswered) {
     record_probe("sessions.stale_request");

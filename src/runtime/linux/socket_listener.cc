@@ -4,8 +4,8 @@
 #include <sys/stat.h>
 
 #include <filesystem>
-#include <variant>
 
+#include "base/lifetime_guard.h"
 #include "base/logger.h"
 #include "runtime/linux/socket_stream.h"
 
@@ -117,7 +117,7 @@ class SocketListener final : public Listener, private EventSource {
 
  private:
   void handle_events(uint32_t /*epoll_events*/) override {
-    const std::weak_ptr lifetime = lifetime_;
+    const LifetimeGuard::Observer lifetime = lifetime_.make_observer();
     const auto on_accept = on_accept_;
     for (int count = 0; count < kMaxAcceptsPerIteration && !lifetime.expired(); ++count) {
       FileDescriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -148,7 +148,7 @@ class SocketListener final : public Listener, private EventSource {
   FileDescriptor socket_;
   std::optional<ino_t> inode_;  // Of the Unix socket file.
   bool is_failure_logged_ = false;
-  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
+  LifetimeGuard lifetime_;
 };
 
 }  // namespace

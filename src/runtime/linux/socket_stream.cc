@@ -3,7 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <climits>
-#include <variant>
+
+#include "base/lifetime_guard.h"
 
 namespace pairstore {
 namespace {
@@ -28,7 +29,7 @@ class SocketStream final : public Stream, private EventSource {
   }
 
   void start_connecting(Resolver& resolver) {
-    resolver.resolve(server_address_, [this, lifetime = std::weak_ptr(lifetime_)](
+    resolver.resolve(server_address_, [this, lifetime = lifetime_.make_observer()](
                                           const Result<SocketAddresses>& addresses) {
       if (lifetime.expired()) return;
       if (addresses) untried_addresses_ = *addresses;
@@ -177,7 +178,7 @@ class SocketStream final : public Stream, private EventSource {
 
   void deliver_input() {
     if (input_->get_size() == 0) return;
-    const std::weak_ptr lifetime = lifetime_;
+    const LifetimeGuard::Observer lifetime = lifetime_.make_observer();
     const auto input = input_;
     const size_t consumed_size = handler_->handle_data(input->get_bytes());
     if (!lifetime.expired()) input->consume_bytes(consumed_size);
@@ -245,7 +246,7 @@ class SocketStream final : public Stream, private EventSource {
   bool is_paused_ = false;
   bool is_send_blocked_ = false;
   bool is_drain_expected_ = false;
-  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
+  LifetimeGuard lifetime_;
 };
 
 }  // namespace

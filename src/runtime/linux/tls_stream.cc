@@ -1,7 +1,6 @@
 #include "runtime/linux/tls_stream.h"
 
-#include <variant>
-
+#include "base/lifetime_guard.h"
 #include "runtime/tls/tls_contexts.h"
 
 namespace pairstore {
@@ -158,7 +157,7 @@ class TlsStream final : public Stream, private StreamHandler {
   // Returns false if the handler has destroyed this object.
   bool deliver_input() {
     if (is_paused_ || input_->get_size() == 0) return true;
-    const std::weak_ptr lifetime = lifetime_;
+    const LifetimeGuard::Observer lifetime = lifetime_.make_observer();
     const auto input = input_;
     const size_t consumed_size = handler_->handle_data(input->get_bytes());
     if (!lifetime.expired()) input->consume_bytes(consumed_size);
@@ -204,7 +203,7 @@ class TlsStream final : public Stream, private StreamHandler {
   std::unique_ptr<Timer> failure_timer_;  // Null unless a write has failed.
   bool is_established_ = false;
   bool is_paused_ = false;
-  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
+  LifetimeGuard lifetime_;
 };
 
 }  // namespace

@@ -3,8 +3,8 @@
 #include <liburing.h>
 
 #include <deque>
-#include <variant>
 
+#include "base/lifetime_guard.h"
 #include "runtime/linux/files.h"
 
 namespace pairstore {
@@ -99,8 +99,10 @@ class UringDiskFile final : public DiskFile, private EventSource {
 
  private:
   Operation& queue_operation(OperationType type, uint64_t offset, size_t length) {
-    PAIRSTORE_CHECK(offset % kBlockSize == 0 && length % kBlockSize == 0);
-    PAIRSTORE_CHECK(offset <= get_size() && length <= get_size() - offset);
+    PAIRSTORE_CHECK(offset % kBlockSize == 0);
+    PAIRSTORE_CHECK(length % kBlockSize == 0);
+    PAIRSTORE_CHECK(offset <= get_size());
+    PAIRSTORE_CHECK(length <= get_size() - offset);
     schedule_flush();
     return *queued_operations_.emplace_back(std::make_unique<Operation>(
         Operation{type, offset, length, buffer_pool_.acquire_buffer(length)}));
@@ -128,7 +130,7 @@ class UringDiskFile final : public DiskFile, private EventSource {
     const auto operations = take_completed_operations();
     if (!queued_operations_.empty()) schedule_flush();
     if (file_status_) file_status_ = check_file_intact(file_);
-    const std::weak_ptr lifetime = lifetime_;
+    const LifetimeGuard::Observer lifetime = lifetime_.make_observer();
     for (const auto& operation : operations) {
       if (lifetime.expired()) return;
       run_callback(*operation, file_status_ ? check_result(*operation, file_.path) : file_status_);
@@ -155,7 +157,7 @@ class UringDiskFile final : public DiskFile, private EventSource {
   io_uring ring_;       // Each entry owns the Operation in its user data.
   unsigned ring_operation_count_ = 0;
   std::deque<std::unique_ptr<Operation>> queued_operations_;
-  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();
+  LifetimeGuard lifetime_;
 };
 
 }  // namespace

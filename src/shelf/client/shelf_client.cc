@@ -90,7 +90,7 @@ void ShelfClient::connect() {
 
 void ShelfClient::send_on_channel(Channel& channel, ShelfRequest request,
                                   std::span<const ByteSpan> payload, ShelfCallback on_complete) {
-  if (channel.pending_requests.empty()) channel.oldest_request_silence.record_activity();
+  if (channel.pending_requests.empty()) channel.oldest_request_inactivity.record_activity();
   request.request_id = ++last_request_id_;
   channel.pending_requests.try_emplace(
       channel.pending_requests.end(), request.request_id,
@@ -109,7 +109,8 @@ void ShelfClient::handle_frame(Channel& channel, FrameType type, ByteSpan body) 
   }
   highest_epoch_ = std::max(highest_epoch_, reply->reserved_epoch);
   const auto entry = channel.pending_requests.find(reply->request_id);
-  if (entry == channel.pending_requests.begin()) channel.oldest_request_silence.record_activity();
+  if (entry == channel.pending_requests.begin())
+    channel.oldest_request_inactivity.record_activity();
   ShelfCallback on_complete = std::move(entry->second.on_complete);
   channel.pending_requests.erase(entry);
   if (!on_complete) return;
@@ -133,7 +134,7 @@ void ShelfClient::handle_tick() {
     return;
   }
   for (Channel& channel : channels_) {
-    SilenceDetector& silence = channel.oldest_request_silence;
+    InactivityTimer& silence = channel.oldest_request_inactivity;
     silence.add_tick(settings_.heartbeat_interval);
     if (channel.pending_requests.empty()) {
       if (silence.has_exceeded(settings_.shelf_timeout / 2)) {

@@ -64,7 +64,7 @@ class ShelfClient {
   struct Channel {
     std::unique_ptr<Connection> connection;
     absl::btree_map<uint64_t, PendingRequest> pending_requests;
-    SilenceDetector oldest_request_silence;  // Reset when the oldest request changes.
+    InactivityTimer oldest_request_inactivity;  // Reset when the oldest request changes.
   };
 
   static ChannelIndex select_channel(const ShelfRequest& request);

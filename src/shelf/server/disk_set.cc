@@ -203,7 +203,7 @@ Task<> DiskSet::retry_failed_disks() {
 }
 
 Status DiskSet::check_session(const ShelfRequest& request) const {
-  if (is_mutation_enabled(Mutation::kSkipShelfEpochCheck)) return {};
+  if (is_mutation_enabled("shelf-epoch-check")) return {};
   if (request.epoch != reservation_.epoch()) {
     record_probe("shelf.reservation_conflict");
     return make_conflict_error(request.epoch);

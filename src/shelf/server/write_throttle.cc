@@ -1,12 +1,6 @@
 #include "shelf/server/write_throttle.h"
 
 namespace pairstore {
-namespace {
-
-// Unused time that carries over, so that late timers do not lower the rate.
-constexpr Duration kMaxBurstDuration = std::chrono::milliseconds(10);
-
-}  // namespace
 
 WriteThrottle::WriteThrottle(Clock& clock, ReleaseCallback on_release)
     : clock_(clock),
@@ -15,7 +9,7 @@ WriteThrottle::WriteThrottle(Clock& clock, ReleaseCallback on_release)
 
 void WriteThrottle::set_limit(uint64_t bytes_per_second) {
   bytes_per_second_ = bytes_per_second;
-  next_release_time_ = clock_.get_time();
+  rate_limiter_.reset_balance(clock_.get_time());
   if (bytes_per_second == 0) release_all_writes();
   release_due_writes();
 }
@@ -37,12 +31,12 @@ void WriteThrottle::drop_writes(uint64_t connection_id) { erase_requests(queue_,
 
 void WriteThrottle::release_due_writes() {
   const TimePoint now = clock_.get_time();
-  while (!queue_.empty() && next_release_time_ <= now) {
-    const Duration cost(queue_.front().payload.size() * std::nano::den / bytes_per_second_);
-    next_release_time_ = std::max(next_release_time_, now - kMaxBurstDuration) + cost;
+  while (!queue_.empty() && rate_limiter_.get_ready_time() <= now) {
+    rate_limiter_.charge_cost(divide_by_rate(queue_.front().payload.size(), bytes_per_second_),
+                              now);
     release_next_write();
   }
-  if (!queue_.empty()) timer_->start(next_release_time_ - now);
+  if (!queue_.empty()) timer_->start(rate_limiter_.get_delay(now));
 }
 
 void WriteThrottle::release_next_write() {

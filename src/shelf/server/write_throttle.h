@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/rate_limiter.h"
 #include "shelf/server/shelf_connections.h"
 
 namespace pairstore {
@@ -29,7 +30,7 @@ class WriteThrottle {
   std::unique_ptr<Timer> timer_;
   std::deque<QueuedShelfRequest> queue_;  // Bounded by the connections' limits.
   uint64_t bytes_per_second_ = 0;
-  TimePoint next_release_time_;
+  RateLimiter rate_limiter_{/*burst_duration=*/std::chrono::milliseconds(10)};
 };
 
 }  // namespace pairstore

@@ -16,18 +16,14 @@ BlockReader::BlockReader(PageStore& pages, uint64_t cache_size_bytes)
 void BlockReader::read_blocks(std::shared_ptr<const BlockMapState> map, BlockRange range,
                               MutableByteSpan destination, Callback<Status> on_complete) {
   PAIRSTORE_CHECK(destination.size() == range.block_count * kBlockSize);
-  finished_tasks_.clear();
-  const auto task = running_tasks_.emplace(running_tasks_.end());
-  *task = run_read(task, std::move(map), range, destination, std::move(on_complete));
+  reads_.add_task(run_read(std::move(map), range, destination, std::move(on_complete)));
 }
 
-Task<> BlockReader::run_read(TaskList::iterator task, std::shared_ptr<const BlockMapState> map,
-                             BlockRange range, MutableByteSpan destination,
-                             Callback<Status> on_complete) {
+Task<> BlockReader::run_read(std::shared_ptr<const BlockMapState> map, BlockRange range,
+                             MutableByteSpan destination, Callback<Status> on_complete) {
   Status status = co_await fill_destination(*map, range, destination);
   map.reset();
   std::exchange(on_complete, nullptr)(std::move(status));
-  finished_tasks_.splice(finished_tasks_.end(), running_tasks_, task);
 }
 
 Task<Status> BlockReader::fill_destination(const BlockMapState& map, BlockRange range,

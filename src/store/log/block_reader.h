@@ -1,7 +1,6 @@
 #pragma once
 
-#include <list>
-
+#include "base/task_set.h"
 #include "store/map/block_map.h"
 
 namespace pairstore {
@@ -19,10 +18,8 @@ class BlockReader {
   Task<> release_cache(Clock& clock) { return cache_.release_entries(clock); }
 
  private:
-  using TaskList = std::list<Task<>>;
-
-  Task<> run_read(TaskList::iterator task, std::shared_ptr<const BlockMapState> map,
-                  BlockRange range, MutableByteSpan destination, Callback<Status> on_complete);
+  Task<> run_read(std::shared_ptr<const BlockMapState> map, BlockRange range,
+                  MutableByteSpan destination, Callback<Status> on_complete);
   Task<Status> fill_destination(const BlockMapState& map, BlockRange range,
                                 MutableByteSpan destination);
   void insert_into_cache(std::span<const BlockRead> reads);
@@ -30,8 +27,7 @@ class BlockReader {
   PageStore& pages_;
   size_t max_cached_blocks_;
   BlockCache<std::array<std::byte, kBlockSize>> cache_;
-  TaskList running_tasks_;
-  TaskList finished_tasks_;  // A task cannot destroy itself, so the next read does.
+  TaskSet reads_;
 };
 
 }  // namespace pairstore

@@ -64,7 +64,7 @@ Task<Result<VolumeDifference>> LogStore::compare_volumes(BlockRange range, Volum
 
 Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batch) {
   PAIRSTORE_CHECK(!unconfirmed_);
-  array_->set_urgency(batch.urgency);
+  array_->set_priority(batch.priority);
   while (true) {
     Result<std::string> root = co_await try_write_checkpoint(batch);
     if (root) {

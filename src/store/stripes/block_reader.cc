@@ -121,7 +121,8 @@ Task<Result<StripeSummary>> BlockReader::read_stripe_summary(SegmentPointer segm
                                                              uint32_t offset) {
   const uint32_t width = segment->data_column_count;
   const uint32_t row = offset / width;
-  PAIRSTORE_CHECK(offset % width == 0 && row < segment->row_count);
+  PAIRSTORE_CHECK(offset % width == 0);
+  PAIRSTORE_CHECK(row < segment->row_count);
   // The request shares the buffer, because this task can be cancelled.
   const auto cell = std::make_shared<Bytes>(kBlockSize);
   Completion<Status> completion;

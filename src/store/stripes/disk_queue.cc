@@ -123,14 +123,14 @@ void DiskQueue::record_start() {
 
 void DiskQueue::record_completion(bool is_success) {
   --operation_count_;
-  if (is_success) latencies_.silences.add_sample(silence_);
-  silence_ = {};
+  if (is_success) latencies_.silences.add_sample(inactivity_);
+  inactivity_ = {};
 }
 
 void DiskQueue::handle_tick() {
   if (operation_count_ > 0) {
     busy_time_ += kTickInterval;
-    silence_ += kTickInterval;
+    inactivity_ += kTickInterval;
     tick_timer_->start(kTickInterval);
   }
   on_tick_();

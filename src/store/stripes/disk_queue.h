@@ -42,7 +42,7 @@ class DiskQueue {
   // True if a read has been outstanding for so long that reconstruction is likely to be faster.
   [[nodiscard]] bool is_lagging() const;
   // Returns the time without any answer while operations were outstanding.
-  [[nodiscard]] Duration get_silence() const { return silence_; }
+  [[nodiscard]] Duration get_inactivity() const { return inactivity_; }
 
   // Writes are durable if a sync followed them and this count has not changed since they started.
   [[nodiscard]] uint64_t get_failure_count() const { return failure_count_; }
@@ -83,7 +83,7 @@ class DiskQueue {
   Callback<> on_tick_;
   std::unique_ptr<Timer> tick_timer_;
   Duration busy_time_{};  // The sum of all ticks with outstanding operations.
-  Duration silence_{};
+  Duration inactivity_{};
   uint64_t failure_count_ = 0;
   uint64_t write_error_count_ = 0;
   size_t operation_count_ = 0;

@@ -109,7 +109,7 @@ bool DiskTable::has_write_quorum(const DiskMask& disks) const {
 void DiskTable::handle_tick(size_t disk_index) {
   Disk& disk = *disks_[disk_index];
   if (disk.queue.get_write_error_count() >= kMaxWriteErrorCount) suspend_disk(disk_index);
-  const Duration silence = disk.queue.get_silence();
+  const Duration silence = disk.queue.get_inactivity();
   if (disk.is_stalled && silence < kProbeDelay) {
     record_probe("stripes.stalled_disk_answers");
     disk.is_stalled = false;
@@ -126,7 +126,7 @@ void DiskTable::handle_tick(size_t disk_index) {
 void DiskTable::mark_silent_disks_stalled(size_t shelf_index) {
   DiskMask silent_disks;
   for (size_t index = 0; index < disks_.size(); ++index) {
-    silent_disks[index] = disks_[index]->queue.get_silence() >= kProbeDelay;
+    silent_disks[index] = disks_[index]->queue.get_inactivity() >= kProbeDelay;
   }
   if (!has_write_quorum(get_usable_disks() & ~silent_disks)) return;
   record_probe("stripes.disk_stalled");

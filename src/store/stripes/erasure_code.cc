@@ -43,7 +43,8 @@ void ErasureCode::decode_column(const ColumnPointers& columns, ColumnSet sources
   for (size_t column = 0; column < column_count_; ++column) {
     if (sources[column]) inputs[input_count++] = columns[column];
   }
-  PAIRSTORE_CHECK(input_count == data_column_count_ && target_column < data_column_count_);
+  PAIRSTORE_CHECK(input_count == data_column_count_);
+  PAIRSTORE_CHECK(target_column < data_column_count_);
   const size_t table_offset = target_column * data_column_count_ * kTableBytesPerCoefficient;
   std::byte* destination = output.data();
   ec_encode_data(static_cast<int>(output.size()), static_cast<int>(data_column_count_), 1,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/rate_limiter.h"
 #include "runtime/condition.h"
 #include "store/store.h"
 
@@ -11,8 +12,7 @@ class Pacer {
   Pacer(StoreEnvironment& environment, uint64_t bytes_per_second)
       : environment_(environment),
         bytes_per_second_(bytes_per_second),
-        step_start_time_(environment.runtime.get_time()),
-        checkpoint_time_(step_start_time_) {}
+        checkpoint_time_(environment.runtime.get_time()) {}
 
   // Waits for as long as size_bytes take at the limit. Concurrent callers share that limit.
   Task<> charge_bytes(uint64_t size_bytes) {
@@ -21,17 +21,18 @@ class Pacer {
       checkpoint_time_ = now;
       environment_.request_checkpoint();
     }
-    const Duration step_duration(size_bytes * std::nano::den / bytes_per_second_);
-    step_start_time_ = std::max(step_start_time_ + step_duration, now + Duration(1));
-    return sleep_for(environment_.runtime, step_start_time_ - now);
+    rate_limiter_.charge_cost(divide_by_rate(size_bytes, bytes_per_second_), now);
+    return sleep_for(environment_.runtime, std::max(rate_limiter_.get_delay(now), Duration(1)));
   }
 
  private:
   static constexpr Duration kCheckpointInterval = std::chrono::seconds(10);
+  // The time that a step spends on its I/O counts toward its cost, up to this duration.
+  static constexpr Duration kBurstDuration = std::chrono::milliseconds(100);
 
   StoreEnvironment& environment_;
   uint64_t bytes_per_second_;
-  TimePoint step_start_time_;
+  RateLimiter rate_limiter_{kBurstDuration};
   TimePoint checkpoint_time_;
 };
 

@@ -113,7 +113,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
   Task<> begin_checkpoint() override { return writer_.begin_checkpoint(); }
-  void set_urgency(double urgency) override { writer_.set_urgency(urgency); }
+  void set_priority(double priority) override { writer_.set_priority(priority); }
 
   void create_segment(SegmentId segment_id, SegmentWidth width) override {
     table_.create_segment(segment_id, width, environment_.runtime.generate_random());

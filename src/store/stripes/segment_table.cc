@@ -47,7 +47,8 @@ uint32_t SegmentTable::get_new_data_column_count(SegmentWidth width) const {
 }
 
 void SegmentTable::create_segment(SegmentId segment_id, SegmentWidth width, uint64_t nonce) {
-  PAIRSTORE_CHECK(get_free_segment_count() > 0 && !segments_.contains(segment_id));
+  PAIRSTORE_CHECK(get_free_segment_count() > 0);
+  PAIRSTORE_CHECK(!segments_.contains(segment_id));
   std::vector<uint16_t> disk_indexes = choose_disks(width);
   // Parity columns serve no reads, so every disk takes its turn at holding them.
   std::ranges::rotate(disk_indexes, disk_indexes.begin() + (segment_id % disk_indexes.size()));

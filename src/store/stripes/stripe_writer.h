@@ -15,7 +15,7 @@ class StripeWriter {
   StripeWriter(Clock& clock, const DiskTable& disks);
 
   Task<> begin_checkpoint();
-  void set_urgency(double urgency) { window_.start_checkpoint(urgency); }
+  void set_priority(double priority) { window_.start_checkpoint(priority); }
   size_t append_blocks(const SegmentPointer& segment, std::span<const BlockAppend> blocks,
                        std::vector<BlockPointer>& pointers);
   void finish_stripe(SegmentId segment_id);

@@ -17,16 +17,18 @@ class WriteWindow {
   static constexpr uint64_t kMaxSize = 4 * kMiB;
 
   // No write starts while this much is in flight.
-  [[nodiscard]] uint64_t get_size() const { return std::max(urgent_size_, background_size_); }
+  [[nodiscard]] uint64_t get_size() const {
+    return std::max(high_priority_size_, background_size_);
+  }
   // Large writes are more efficient, and small ones delay other I/O less.
   [[nodiscard]] constexpr uint64_t get_max_write_size() const {
-    return urgent_size_ / kWritesPerWindow;
+    return high_priority_size_ / kWritesPerWindow;
   }
 
-  // See CheckpointBatch::urgency.
-  void start_checkpoint(double urgency) {
-    urgent_size_ =
-        kMinSize + static_cast<uint64_t>(urgency * urgency * urgency * (kMaxSize - kMinSize));
+  // See CheckpointBatch::priority.
+  void start_checkpoint(double priority) {
+    high_priority_size_ =
+        kMinSize + static_cast<uint64_t>(priority * priority * priority * (kMaxSize - kMinSize));
     if (!min_latency_) return;
     const auto size = static_cast<uint64_t>(to_seconds(*min_latency_) * kBackgroundBytesPerSecond);
     background_size_ = std::min(size, kMaxBackgroundSize);
@@ -41,7 +43,7 @@ class WriteWindow {
   static constexpr uint64_t kWritesPerWindow = 4;
   static constexpr uint64_t kBackgroundBytesPerSecond = 1000 * kMiB;
 
-  uint64_t urgent_size_ = kMaxSize;
+  uint64_t high_priority_size_ = kMaxSize;
   uint64_t background_size_ = 0;
   std::optional<Duration> min_latency_;
 };

@@ -16,12 +16,6 @@ Task<WithMap<T>> attach_latest_map(const LogStore& store, Task<T> task) {
   co_return WithMap<T>(std::move(result), store.get_latest_map());
 }
 
-template <typename T>
-Task<> forward_result(Task<T> task, Callback<T> on_result) {
-  T result = co_await task;
-  on_result(std::move(result));
-}
-
 Task<> forward_completion(Task<> task, Callback<> on_complete) {
   co_await task;
   on_complete();
@@ -32,7 +26,6 @@ Task<> forward_completion(Task<> task, Callback<> on_complete) {
 struct StoreProxy::Backend {
   DelegatedSessions disks;
   std::optional<LogStore> store;
-  std::list<Task<>> tasks;
 };
 
 StoreProxy::StoreProxy(StoreWorker& worker, ShelfReservation& reservation,
@@ -40,7 +33,9 @@ StoreProxy::StoreProxy(StoreWorker& worker, ShelfReservation& reservation,
     : worker_(worker),
       loop_(worker.get_loop()),
       reservation_(reservation),
-      environment_(std::move(environment)) {
+      environment_(std::move(environment)),
+      task_runner_(std::bind_front(&WorkerLoop::post_to_worker, &loop_),
+                   std::bind_front(&StoreProxy::post_to_pool_loop, this)) {
   loop_.post_to_worker([this, epoch = reservation.get_epoch()] { create_backend(epoch); });
   handle_disk_state_change();
 }
@@ -48,13 +43,13 @@ StoreProxy::StoreProxy(StoreWorker& worker, ShelfReservation& reservation,
 StoreProxy::~StoreProxy() { close(); }
 
 void StoreProxy::close() {
-  if (!lifetime_) return;
+  if (!lifetime_.is_alive()) return;
   loop_.run_on_worker([this] {
-    backend_->tasks.clear();
+    task_runner_.cancel_tasks();
     worker_.get_state().cache_release_task = backend_->store->release_caches();
     backend_.reset();
   });
-  lifetime_.reset();
+  lifetime_.end_lifetime();
   commit_task_ = {};
 }
 
@@ -83,7 +78,7 @@ void StoreProxy::create_backend(Epoch epoch) {
 
 void StoreProxy::post_to_pool_loop(Callback<> callback) const {
   loop_.post_to_parent(
-      [lifetime = std::weak_ptr(lifetime_), callback = std::move(callback)]() mutable {
+      [lifetime = lifetime_.make_observer(), callback = std::move(callback)]() mutable {
         if (!lifetime.expired()) callback();
       });
 }
@@ -99,13 +94,8 @@ Callback<T> StoreProxy::bind_to_pool_loop(Callback<T> callback) const {
 
 template <typename T>
 Task<T> StoreProxy::run_task(std::function<Task<T>(LogStore&)> start_task) {
-  Completion<T> completion;
-  loop_.post_to_worker([this, start_task = std::move(start_task),
-                        on_result = bind_to_pool_loop(completion.make_callback())]() mutable {
-    backend_->tasks.remove_if([](const Task<>& task) { return !task.is_running(); });
-    backend_->tasks.push_back(forward_result(start_task(*backend_->store), std::move(on_result)));
-  });
-  co_return co_await completion;
+  return task_runner_.run_task<T>(
+      [this, start_task = std::move(start_task)] { return start_task(*backend_->store); });
 }
 
 template <std::invocable<LogStore&> Function>

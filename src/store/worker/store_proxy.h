@@ -1,5 +1,7 @@
 #pragma once
 
+#include "base/lifetime_guard.h"
+#include "base/remote_task_runner.h"
 #include "shelf/client/shelf_reservation.h"
 #include "store/map/block_map.h"
 #include "store/worker/store_worker.h"
@@ -67,7 +69,8 @@ class StoreProxy final : public Store, private DiskManager {
   WorkerLoop& loop_;
   ShelfReservation& reservation_;
   StoreEnvironment environment_;
-  std::shared_ptr<std::monostate> lifetime_ = std::make_shared<std::monostate>();  // Until close().
+  LifetimeGuard lifetime_;  // Until close().
+  RemoteTaskRunner task_runner_;
   std::unique_ptr<Backend> backend_;  // Only for the worker.
   // Copies of the store's, so that the used space changes at the moment of confirm_checkpoint().
   BlockMapState confirmed_map_;

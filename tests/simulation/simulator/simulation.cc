@@ -27,7 +27,7 @@ Simulation::Simulation(Profile profile, Mutation mutation)
   wait_until_healthy();
 }
 
-Simulation::~Simulation() { get_test_hooks().mutation = Mutation::kNone; }
+Simulation::~Simulation() { get_test_hooks().mutation = kNoMutation; }
 
 void Simulation::inject_random_faults() {
   for (size_t round = 0; round < context_.profile.round_count; ++round) {

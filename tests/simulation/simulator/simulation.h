@@ -21,7 +21,7 @@ struct RunResult {
 class Simulation {
  public:
   // Returns once the cluster is healthy and the hosts are running.
-  explicit Simulation(Profile profile, Mutation mutation = Mutation::kNone);
+  explicit Simulation(Profile profile, Mutation mutation = kNoMutation);
   Simulation(const Simulation&) = delete;
   Simulation& operator=(const Simulation&) = delete;
   ~Simulation();
@@ -55,6 +55,6 @@ class Simulation {
   bool is_rollback_allowed_ = false;
 };
 
-RunResult run_seed(uint64_t seed, Mutation mutation = Mutation::kNone);
+RunResult run_seed(uint64_t seed, Mutation mutation = kNoMutation);
 
 }  // namespace pairstore::simulation

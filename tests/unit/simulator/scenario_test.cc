@@ -74,7 +74,7 @@ struct Scenario {
 using InjectFaults = void (*)(Scenario&);
 
 RunResult run_scenario(InjectFaults inject_faults, uint64_t seed = 0,
-                       Mutation mutation = Mutation::kNone) {
+                       Mutation mutation = kNoMutation) {
   Scenario scenario(seed, mutation);
   inject_faults(scenario);
   scenario.network.restore_all_links();
@@ -93,7 +93,7 @@ std::string find_first_violation(InjectFaults inject_faults, Mutation mutation) 
 
 void expect_violation_only_with(Mutation mutation, const std::string& violation_pattern,
                                 InjectFaults inject_faults) {
-  EXPECT_EQ(find_first_violation(inject_faults, Mutation::kNone), "");
+  EXPECT_EQ(find_first_violation(inject_faults, kNoMutation), "");
   EXPECT_THAT(find_first_violation(inject_faults, mutation), ContainsRegex(violation_pattern));
 }
 
@@ -106,7 +106,7 @@ void expect_pass_with_probe(std::string_view probe, InjectFaults inject_faults) 
 constexpr const char* kLostWritePattern = "^lost commit|^wrong read|lacks acknowledged writes";
 
 TEST(MutationTest, DelayedWritesLandWithoutTheShelfEpochCheck) {
-  expect_violation_only_with(Mutation::kSkipShelfEpochCheck, "^fencing", [](Scenario& scenario) {
+  expect_violation_only_with("shelf-epoch-check", "^fencing", [](Scenario& scenario) {
     for (size_t index = 0; index < kShelfCount; ++index)
       scenario.cut_path_to_shelf(scenario.owner, index);
     scenario.run_burst(300ms);
@@ -119,7 +119,7 @@ TEST(MutationTest, DelayedWritesLandWithoutTheShelfEpochCheck) {
 }
 
 TEST(MutationTest, WritesAreLostWithoutTheMirrorWait) {
-  expect_violation_only_with(Mutation::kSkipMirrorWait, kLostWritePattern, [](Scenario& scenario) {
+  expect_violation_only_with("mirror-wait", kLostWritePattern, [](Scenario& scenario) {
     scenario.cluster.set_pair_link_cut(true);
     scenario.run_burst(2ms);
     scenario.owner.kill();
@@ -128,88 +128,83 @@ TEST(MutationTest, WritesAreLostWithoutTheMirrorWait) {
 }
 
 TEST(MutationTest, ResentRequestsApplyTwiceWithoutTheDuplicateTable) {
-  expect_violation_only_with(Mutation::kSkipDuplicateTable, "^applied twice",
-                             [](Scenario& scenario) {
-                               scenario.network.set_one_way_cut(scenario.partner.get_machine(),
-                                                                scenario.owner.get_machine(), true,
-                                                                NetworkPlane::kPairLink);
-                               scenario.run_burst(2ms);
-                               scenario.owner.kill();
-                               scenario.run_until_probe("takeover.serving");
-                             });
+  expect_violation_only_with("duplicate-table", "^applied twice", [](Scenario& scenario) {
+    scenario.network.set_one_way_cut(scenario.partner.get_machine(), scenario.owner.get_machine(),
+                                     true, NetworkPlane::kPairLink);
+    scenario.run_burst(2ms);
+    scenario.owner.kill();
+    scenario.run_until_probe("takeover.serving");
+  });
 }
 
 TEST(MutationTest, AStalePartnerTakesOverWithoutTheStaleMailboxWrite) {
-  expect_violation_only_with(
-      Mutation::kSkipStaleMailboxWrite, kLostWritePattern, [](Scenario& scenario) {
-        scenario.cluster.set_pair_link_cut(true);
-        scenario.set_checkpoints_blocked(true);  // A newer record would expose the stale journal.
-        scenario.run_until_probe("mirror.stale_is_durable");
-        scenario.run_burst(20ms);
-        scenario.owner.kill();
-        scenario.set_checkpoints_blocked(false);
-        scenario.world.run_for(1s);
-      });
+  expect_violation_only_with("stale-mailbox-write", kLostWritePattern, [](Scenario& scenario) {
+    scenario.cluster.set_pair_link_cut(true);
+    scenario.set_checkpoints_blocked(true);  // A newer record would expose the stale journal.
+    scenario.run_until_probe("mirror.stale_is_durable");
+    scenario.run_burst(20ms);
+    scenario.owner.kill();
+    scenario.set_checkpoints_blocked(false);
+    scenario.world.run_for(1s);
+  });
 }
 
 // in_sync reaches shelf 0 only. The owner restarts without that shelf, and must supersede the
 // record before it acknowledges writes that the partner lacks.
 TEST(MutationTest, AMinorityRecordPrevailsWithoutTheMailboxWriteBack) {
-  expect_violation_only_with(
-      Mutation::kSkipMailboxWriteBack, kLostWritePattern, [](Scenario& scenario) {
-        scenario.partner.kill();
-        scenario.world.run_for(500ms);
-        scenario.partner.start();
-        scenario.run_until_probe("resync.caught_up");
-        for (const size_t index : {1, 2}) scenario.cut_path_to_shelf(scenario.owner, index);
-        scenario.world.run_for(10ms);
-        EXPECT_EQ(read_stored_record(scenario.cluster.get_shelf(0)).mirror_state(),
-                  proto::MIRROR_STATE_IN_SYNC);
+  expect_violation_only_with("mailbox-write-back", kLostWritePattern, [](Scenario& scenario) {
+    scenario.partner.kill();
+    scenario.world.run_for(500ms);
+    scenario.partner.start();
+    scenario.run_until_probe("resync.caught_up");
+    for (const size_t index : {1, 2}) scenario.cut_path_to_shelf(scenario.owner, index);
+    scenario.world.run_for(10ms);
+    EXPECT_EQ(read_stored_record(scenario.cluster.get_shelf(0)).mirror_state(),
+              proto::MIRROR_STATE_IN_SYNC);
 
-        scenario.partner.kill();
-        scenario.owner.kill();
-        for (const size_t index : {1, 2}) {
-          SimulatedShelf& shelf = scenario.cluster.get_shelf(index);
-          scenario.network.reset_connections(scenario.owner.get_machine(), shelf.get_machine());
-        }
-        scenario.set_checkpoints_blocked(true);  // A checkpoint would write the record too.
-        scenario.network.restore_all_links();
-        scenario.cut_path_to_shelf(scenario.owner, 0);
-        scenario.owner.start();
-        scenario.run_until_probe("takeover.serving");
-        scenario.run_burst(20ms);
+    scenario.partner.kill();
+    scenario.owner.kill();
+    for (const size_t index : {1, 2}) {
+      SimulatedShelf& shelf = scenario.cluster.get_shelf(index);
+      scenario.network.reset_connections(scenario.owner.get_machine(), shelf.get_machine());
+    }
+    scenario.set_checkpoints_blocked(true);  // A checkpoint would write the record too.
+    scenario.network.restore_all_links();
+    scenario.cut_path_to_shelf(scenario.owner, 0);
+    scenario.owner.start();
+    scenario.run_until_probe("takeover.serving");
+    scenario.run_burst(20ms);
 
-        scenario.owner.kill();
-        scenario.set_checkpoints_blocked(false);
-        scenario.cut_path_to_shelf(scenario.partner, 2);
-        scenario.partner.start();
-        scenario.world.run_for(3s);
-      });
+    scenario.owner.kill();
+    scenario.set_checkpoints_blocked(false);
+    scenario.cut_path_to_shelf(scenario.partner, 2);
+    scenario.partner.start();
+    scenario.world.run_for(3s);
+  });
 }
 
 TEST(MutationTest, AFormerOwnerAnswersReadsWithoutTheOwnershipCheck) {
-  expect_violation_only_with(
-      Mutation::kSkipReadOwnershipCheck, "^wrong read", [](Scenario& scenario) {
-        const std::vector<Host*>& hosts = scenario.simulation.get_workload().get_hosts();
-        for (Host* host : hosts) host->get_process().freeze();
-        // An uncommitted record on the former owner could delay the reader for ever.
-        scenario.world.run_for(100ms);
-        Host& reader = *hosts.front();
-        for (Host* writer : std::span(hosts).subspan(1)) {
-          scenario.network.set_two_way_cut(writer->get_process().get_machine(),
-                                           scenario.owner.get_machine(), true);
-          writer->get_process().resume();
-        }
-        scenario.network.set_two_way_cut(reader.get_process().get_machine(),
-                                         scenario.partner.get_machine(), true);
-        scenario.cluster.set_pair_link_cut(true);
-        for (size_t index = 0; index < kShelfCount; ++index)
-          scenario.cut_path_to_shelf(scenario.owner, index);
-        scenario.run_until_probe("takeover.serving");
-        scenario.run_burst(500ms);
-        reader.get_process().resume();
-        scenario.run_burst(500ms);
-      });
+  expect_violation_only_with("read-ownership-check", "^wrong read", [](Scenario& scenario) {
+    const std::vector<Host*>& hosts = scenario.simulation.get_workload().get_hosts();
+    for (Host* host : hosts) host->get_process().freeze();
+    // An uncommitted record on the former owner could delay the reader for ever.
+    scenario.world.run_for(100ms);
+    Host& reader = *hosts.front();
+    for (Host* writer : std::span(hosts).subspan(1)) {
+      scenario.network.set_two_way_cut(writer->get_process().get_machine(),
+                                       scenario.owner.get_machine(), true);
+      writer->get_process().resume();
+    }
+    scenario.network.set_two_way_cut(reader.get_process().get_machine(),
+                                     scenario.partner.get_machine(), true);
+    scenario.cluster.set_pair_link_cut(true);
+    for (size_t index = 0; index < kShelfCount; ++index)
+      scenario.cut_path_to_shelf(scenario.owner, index);
+    scenario.run_until_probe("takeover.serving");
+    scenario.run_burst(500ms);
+    reader.get_process().resume();
+    scenario.run_burst(500ms);
+  });
 }
 
 TEST(ScenarioTest, DisksReturnAfterTransientErrorsDuringAReservation) {
@@ -343,7 +338,7 @@ TEST(ScenarioTest, PartnerBacksOffDuringALastingFalseAlert) {
 }
 
 TEST(ScenarioTest, PoolCheckSucceedsAfterATakeoverThatReservedOnlyTheSlowestShelf) {
-  Scenario scenario(0, Mutation::kNone);
+  Scenario scenario(0, kNoMutation);
   scenario.owner.kill();
   scenario.run_until_probe("takeover.started");
   scenario.cut_path_to_shelf(scenario.partner, 0);

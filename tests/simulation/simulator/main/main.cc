@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "simulation/simulator/main/seed_runner.h"
+#include "simulation/simulator/mutations.h"
 #include "simulation/simulator/simulation.h"
 #include "simulation/simulator/trace.h"
 
@@ -13,7 +14,7 @@ struct Options {
   std::optional<uint64_t> seed;
   std::pair<uint64_t, uint64_t> seed_range;
   size_t job_count = 1;
-  Mutation mutation = Mutation::kNone;
+  Mutation mutation = kNoMutation;
   bool prints_probes = false;
 };
 
@@ -42,13 +43,6 @@ bool run_seed_range(const Options& options) {
 }
 
 void define_options(CLI::App& app, Options& options) {
-  static const std::map<std::string, Mutation> mutations_by_name{
-      {"shelf-epoch-check", Mutation::kSkipShelfEpochCheck},
-      {"mirror-wait", Mutation::kSkipMirrorWait},
-      {"duplicate-table", Mutation::kSkipDuplicateTable},
-      {"stale-mailbox-write", Mutation::kSkipStaleMailboxWrite},
-      {"mailbox-write-back", Mutation::kSkipMailboxWriteBack},
-      {"read-ownership-check", Mutation::kSkipReadOwnershipCheck}};
   CLI::App* seeds = app.add_option_group("Seeds")->require_option(1);
   seeds->add_option("--seed", options.seed, "Replay one seed and print its trace");
   seeds->add_option("--seeds", options.seed_range, "Run the seeds from FIRST to END - 1")
@@ -58,9 +52,9 @@ void define_options(CLI::App& app, Options& options) {
   app.add_flag("--probes", options.prints_probes, "Print how many seeds reached each probe");
   app.add_option_function<std::string>(
          "--without",
-         [&](const std::string& name) { options.mutation = mutations_by_name.at(name); },
+         [&](const std::string& name) { options.mutation = *std::ranges::find(kMutations, name); },
          "Remove one safety mechanism")
-      ->check(CLI::IsMember(mutations_by_name));
+      ->check(CLI::IsMember(std::vector<std::string>(kMutations.begin(), kMutations.end())));
 }
 
 }  // namespace

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(WriteWindowTest, FollowsTheLowestLatencyOfThePreviousCheckpointUnlessUrgent) {
+TEST(WriteWindowTest, FollowsTheLowestLatencyOfThePreviousCheckpointAtLowPriority) {
   WriteWindow window;
   window.start_checkpoint(0);
   EXPECT_EQ(window.get_size(), WriteWindow::kMinSize);

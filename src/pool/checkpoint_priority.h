@@ -8,13 +8,13 @@
 
 namespace pairstore {
 
-// Chooses CheckpointBatch::urgency from the journal's fill and the hosts' recent requests.
-class CheckpointUrgency {
+// Chooses CheckpointBatch::priority from the journal's fill and the hosts' recent requests.
+class CheckpointPriority {
  public:
   static constexpr uint64_t kMaxSmallRequestSize = 64 * kKiB;
 
   // Reaches 1 when the journal is half full, where writes start to be delayed.
-  static double get_fill_urgency(const JournalRing& ring) {
+  static double get_fill_priority(const JournalRing& ring) {
     return std::min(1.0, 2.0 * static_cast<double>(ring.get_used_bytes()) /
                              static_cast<double>(ring.get_capacity()));
   }
@@ -32,13 +32,13 @@ class CheckpointUrgency {
 
   // Call once per checkpoint. If streams fill the journal, the fair queue delays only them, and
   // their speed is worth less than the latency of the databases' reads.
-  double choose_urgency(const JournalRing& ring) {
+  double choose_priority(const JournalRing& ring) {
     const bool favors_reads = large_write_bytes_ > small_write_bytes_ &&
                               small_read_bytes_ > large_write_bytes_ / kStreamBytesPerReadByte;
     for (uint64_t* bytes : {&small_read_bytes_, &small_write_bytes_, &large_write_bytes_})
       *bytes /= 2;
     if (std::exchange(has_blocked_write_, false)) return 1;
-    return favors_reads ? 0 : get_fill_urgency(ring);
+    return favors_reads ? 0 : get_fill_priority(ring);
   }
 
  private:

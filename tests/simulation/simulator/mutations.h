@@ -1,0 +1,19 @@
+#pragma once
+
+#include <array>
+
+#include "base/test_hooks.h"
+
+namespace pairstore::simulation {
+
+// The arguments of is_mutation_enabled() in src/. docs/simulator.md describes each.
+inline constexpr auto kMutations = std::to_array<Mutation>({
+    "duplicate-table",
+    "mailbox-write-back",
+    "mirror-wait",
+    "read-ownership-check",
+    "shelf-epoch-check",
+    "stale-mailbox-write",
+});
+
+}  // namespace pairstore::simulation
