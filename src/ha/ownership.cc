@@ -62,7 +62,6 @@ void Ownership::start_serving(ReplySink& reply_sink) {
       .store = *store_,
       .replication = *replicator_,
       .reply_sink = reply_sink,
-      .on_failure = [this](const Error& error) { end_epoch(error); },
   });
   // Records from before the disk log may have a single usable copy.
   request_checkpoint();

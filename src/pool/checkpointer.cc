@@ -60,18 +60,14 @@ Task<> Checkpointer::run_checkpoints() {
       dependencies_.writer.seal_generation();
     }
     const TimePoint start_time = start_time_.emplace(dependencies_.clock.get_time());
-    const Status status = co_await checkpoint_oldest_generation();
-    if (!status) {
-      dependencies_.on_failure(status.error());
-      co_return;
-    }
+    co_await checkpoint_oldest_generation();
     last_duration_ = dependencies_.clock.get_time() - start_time;
     start_time_.reset();
     dependencies_.on_checkpoint();
   }
 }
 
-Task<Status> Checkpointer::checkpoint_oldest_generation() {
+Task<> Checkpointer::checkpoint_oldest_generation() {
   PoolState& state = dependencies_.state;
   const Generation& generation = state.get_generations().front();
   const JournalPosition end = generation.end;
@@ -85,14 +81,13 @@ Task<Status> Checkpointer::checkpoint_oldest_generation() {
   batch.priority = priority_.choose_priority(state.get_ring());
   const Bytes assembled_blocks = co_await assemble_partial_blocks(batch);
   const Result<std::string> root = co_await dependencies_.store.write_checkpoint(batch);
-  if (!root) co_return forward_error(root);
+  PAIRSTORE_CHECK(root);  // The store retries until it succeeds.
 
   record_probe("checkpoint.written");
   co_await dependencies_.replication.commit_checkpoint(end, *root);
   record_probe("checkpoint.committed");
   dependencies_.store.confirm_checkpoint();
   PAIRSTORE_CHECK(state.release_checkpoint(end));
-  co_return Status();
 }
 
 Task<Bytes> Checkpointer::assemble_partial_blocks(CheckpointBatch& batch) {

@@ -17,7 +17,6 @@ class Checkpointer {
     Replication& replication;
     Duration interval;
     Callback<> on_checkpoint;
-    Callback<const Error&> on_failure;  // No checkpoint follows.
   };
 
   explicit Checkpointer(Dependencies dependencies);
@@ -34,7 +33,7 @@ class Checkpointer {
  private:
   [[nodiscard]] bool has_sealed_generation() const;
   Task<> run_checkpoints();
-  Task<Status> checkpoint_oldest_generation();
+  Task<> checkpoint_oldest_generation();
   // Assembles the batch's blocks that have no data yet, and returns the memory that holds them.
   Task<Bytes> assemble_partial_blocks(CheckpointBatch& batch);
 

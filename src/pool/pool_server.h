@@ -19,7 +19,6 @@ class PoolServer {
     Store& store;
     Replication& replication;
     ReplySink& reply_sink;
-    Callback<const Error&> on_failure;  // The store cannot write a checkpoint.
   };
 
   explicit PoolServer(Dependencies dependencies);
