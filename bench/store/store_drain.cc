@@ -4,7 +4,6 @@
 
 #include "config/units.h"
 #include "local_shelves.h"
-#include "store/log/log_store.h"
 
 namespace pairstore {
 namespace {
@@ -107,10 +106,7 @@ void run_benchmark(const Options& options, const std::filesystem::path& director
              measure_disk_limit(*runtime, directory / "limit") / kMiB);
   LocalShelves disks(*runtime, {.cluster = &cluster});
 
-  const auto create_store = [](StoreEnvironment environment) {
-    return std::make_unique<LogStore>(std::move(environment));
-  };
-  StoreDriver driver(*runtime, disks, cluster, create_store,
+  StoreDriver driver(*runtime, disks, cluster,
                      capacity_bytes / kBlockSize * options.fill_percent / 100);
   driver.enable_stamp_recording();
   driver.write_sequentially();

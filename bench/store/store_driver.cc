@@ -6,6 +6,7 @@
 
 #include "cli/bench/traffic_shape.h"
 #include "config/topology.h"
+#include "store/log/log_store.h"
 
 namespace pairstore {
 namespace {
@@ -31,11 +32,10 @@ ClusterConfig StoreDriver::make_cluster_config(uint64_t capacity_bytes) {
 }
 
 StoreDriver::StoreDriver(UringRuntime& runtime, DiskArray& disks, const ClusterConfig& cluster,
-                         StoreFactory create_store, uint64_t block_count)
+                         uint64_t block_count)
     : runtime_(runtime),
       disks_(disks),
       cluster_(cluster),
-      create_store_(std::move(create_store)),
       block_count_(align_down(block_count, kVolumeCount)),
       payload_(kBatchBlocks * kWordsPerBlock) {
   std::ranges::generate(payload_, [this] { return random_.generate_word(); });
@@ -45,12 +45,13 @@ StoreDriver::StoreDriver(UringRuntime& runtime, DiskArray& disks, const ClusterC
 Duration StoreDriver::reopen_store() {
   previous_store_ = std::move(store_);
   const auto start_time = std::chrono::steady_clock::now();
-  store_ = create_store_({.runtime = runtime_,
-                          .disks = disks_,
-                          .pool = {.cluster = &cluster_},
-                          .logger = Logger("store"),
-                          .request_checkpoint = [this] { is_checkpoint_requested_ = true; },
-                          .commit_root = std::bind_front(&StoreDriver::commit_root, this)});
+  store_ = std::make_unique<LogStore>(
+      StoreEnvironment{.runtime = runtime_,
+                       .disks = disks_,
+                       .pool = {.cluster = &cluster_},
+                       .logger = Logger("store"),
+                       .request_checkpoint = [this] { is_checkpoint_requested_ = true; },
+                       .commit_root = std::bind_front(&StoreDriver::commit_root, this)});
   get_value_or_exit(runtime_.run_task(store_->open(root_)));
   return std::chrono::steady_clock::now() - start_time;
 }

@@ -22,8 +22,6 @@ Duration get_thread_cpu_time();
 
 class StoreDriver {
  public:
-  using StoreFactory = std::function<std::unique_ptr<Store>(StoreEnvironment)>;
-
   static constexpr uint64_t kBatchBlocks = 8192;
   static constexpr VolumeId kVolumeCount = 8;
 
@@ -31,7 +29,7 @@ class StoreDriver {
 
   // The driver writes to block_count blocks, which are divided evenly among the volumes.
   StoreDriver(UringRuntime& runtime, DiskArray& disks, const ClusterConfig& cluster,
-              StoreFactory create_store, uint64_t block_count);
+              uint64_t block_count);
 
   // Opens the last root in a new store, and returns the time that this takes. The previous store
   // stays allocated: as in a takeover, the new one must not pay for the freeing of its memory.
@@ -65,7 +63,6 @@ class StoreDriver {
   UringRuntime& runtime_;
   DiskArray& disks_;
   const ClusterConfig& cluster_;
-  StoreFactory create_store_;
   uint64_t block_count_;
   FastRandom random_{1};
   std::vector<uint64_t> payload_;  // Incompressible.

@@ -17,6 +17,9 @@ constexpr uint64_t kMinBatchBlocks = 8;
 // Consecutive reclaim transactions without a gain, after which the pool is physically full.
 constexpr int kMaxReclaimsWithoutGain = 4;
 
+// The default map cache holds every page except the leaves of the location and dead block trees.
+constexpr uint64_t kCapacityPerMapCacheByte = 1792;
+
 uint64_t get_map_cache_size(const PoolLocator& pool) {
   const uint64_t configured = pool.get_settings().store.map_cache_size;
   return configured != 0
@@ -26,10 +29,10 @@ uint64_t get_map_cache_size(const PoolLocator& pool) {
 
 }  // namespace
 
-LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape, ArrayFactory create_array)
+LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape)
     : environment_(std::move(environment)),
       tree_shape_(tree_shape),
-      array_(create_array(environment_)),
+      array_(create_segment_array(environment_)),
       log_(*array_),
       slicer_(environment_.runtime),
       pages_(log_, slicer_, get_map_cache_size(environment_.pool)),

@@ -9,16 +9,10 @@
 
 namespace pairstore {
 
-// The default map cache holds every page except the leaves of the location and dead block trees.
-inline constexpr uint64_t kCapacityPerMapCacheByte = 1792;
-
 // The log-structured Store. docs/store.md describes the design.
 class LogStore final : public Store {
  public:
-  using ArrayFactory = absl::FunctionRef<std::unique_ptr<SegmentArray>(StoreEnvironment&)>;
-
-  explicit LogStore(StoreEnvironment environment, TreeShape tree_shape = {},
-                    ArrayFactory create_array = create_segment_array);
+  explicit LogStore(StoreEnvironment environment, TreeShape tree_shape = {});
 
   Task<Status> open(std::string root) override;
   Task<Result<Bytes>> read_metadata() override;
