@@ -5,6 +5,7 @@
 source "$(dirname "$0")/../scripts/common.sh"
 
 ALL_STEPS=(pauses large_map timeline speeds imaging four_pools unencrypted sustained ceph baseline)
+BASELINE_COMMIT=2cdbc61 # See journal/0003-baseline.md.
 RESULT_DIRECTORY=build/results
 PAUSE_OPTIONS=(--trials "${PAUSE_TRIALS:-20}" --duration 1)
 SPEED_TRIALS=${SPEED_TRIALS:-3}
@@ -68,7 +69,7 @@ measure_ceph() {
 
 measure_baseline() {
   if [[ ! -d build/baseline ]]; then
-    git archive --prefix=baseline/ baseline | tar -x -C build
+    git archive --prefix=baseline/ "$BASELINE_COMMIT" | tar -x -C build
   fi
   build/baseline/scripts/build.sh >&2
   bench/run.py kill saturation survivor-saturation "${SPEED_OPTIONS[@]}" \
