@@ -38,6 +38,7 @@ class LocalShelves final : public DiskArray {
             {.on_shelf_change = [](size_t) {},
              .on_conflict =
                  [](const Error& error) { get_value_or_exit<void>(std::unexpected(error)); }}) {
+    reservation_.reserve_shelves();
     for (size_t index = 0; index < kShelfCount; ++index) {
       runtime.run_until([&] { return reservation_.get_shelf_state(index).has_value(); });
       reservation_.grant_vote(index);

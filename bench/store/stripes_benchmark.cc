@@ -32,6 +32,7 @@ class Benchmark {
         array_(create_segment_array(environment_)),
         source_(kSourceBlockCount * kBlockSize / sizeof(uint64_t)) {
     std::ranges::generate(source_, std::ref(random_));
+    disks_.reserve_shelves();
   }
 
   void run_phases() {

@@ -1,6 +1,7 @@
 #include "ha/coordinator.h"
 
 #include "base/test_hooks.h"
+#include "ha/handover.h"
 #include "journal/position_encoding.h"
 
 namespace pairstore {
@@ -87,7 +88,6 @@ std::optional<TakeoverRequest> Coordinator::decide_operator_takeover() {
 }
 
 Task<> Coordinator::own_pool(const TakeoverRequest& request) {
-  standby_.stop_mirroring();
   ownership_ = std::make_unique<Ownership>(node_, [this] { notify_change(); });
   partner_.publish_status();
   {
@@ -113,8 +113,8 @@ Task<> Coordinator::own_pool(const TakeoverRequest& request) {
 }
 
 Task<> Coordinator::take_and_serve_pool(const TakeoverRequest& request) {
-  TakeoverTrace trace(node_, get_record(), request.detection_time);
-  const Result<TakeoverResult> result = co_await take_pool(node_, *ownership_, request, trace);
+  const Result<TakeoverResult> result =
+      co_await take_pool(node_, standby_, *ownership_, hosts_, request);
   const auto takeover = operator_takeover_.lock();
   if (takeover && (result || (request == takeover->request && !result.error().is_retryable()))) {
     takeover->result = result;
@@ -124,18 +124,6 @@ Task<> Coordinator::take_and_serve_pool(const TakeoverRequest& request) {
     ownership_->end_epoch(result.error());
     co_return;
   }
-
-  ownership_->start_serving(hosts_);
-  proto::OwnerAnnouncement announcement;
-  announcement.set_is_owner(true);
-  announcement.set_epoch(ownership_->get_epoch());
-  announcement.set_last_lsn(replica_.get_ring().get_head().lsn);
-  announcement.set_data_generation(get_record().data_generation());
-  hosts_.set_pool_state(&replica_.state);
-  hosts_.start_serving(ownership_->get_server(), announcement);
-  trace.finish_phase("resume");
-  trace.log_event(ownership_->get_epoch(), request.reason);
-  record_probe("takeover.serving");
   partner_.publish_status();
   co_await serve_until_handover();
 }
@@ -146,14 +134,11 @@ Task<> Coordinator::serve_until_handover() {
     std::optional<std::string> reason = handover_policy_.find_handover_reason(*ownership_);
     if (is_handover_requested_) reason = "requested by an operator";
     if (reason) {
-      Status status = co_await prepare_handover();
+      Status status = co_await hand_over_pool(node_, *ownership_, handover_policy_, *reason);
       if (status) {
-        record_probe("handover.released");
-        handover_policy_.handle_handover();
         if (is_handover_requested_ && node_.is_home_owner()) {
           planned_takeover_epoch_ = ownership_->get_epoch();
         }
-        ownership_->end_epoch({.code = ErrorCode::kNotOwner, .message = "handover: " + *reason});
         co_return;
       }
       handover_veto_ = std::move(status);
@@ -165,11 +150,6 @@ Task<> Coordinator::serve_until_handover() {
   record_probe("handover.shelves_cut_off");
   ownership_->end_epoch({.code = ErrorCode::kUnavailable,
                          .message = "only the partner reaches a majority of the shelves"});
-}
-
-Task<Status> Coordinator::prepare_handover() {
-  if (Status status = handover_policy_.check_vetoes(*ownership_); !status) co_return status;
-  co_return co_await ownership_->quiesce();
 }
 
 const proto::MailboxRecord& Coordinator::get_record() const {

@@ -29,6 +29,8 @@ class Coordinator {
   ~Coordinator() = default;
 
   [[nodiscard]] PartnerMonitor& get_partner() { return partner_; }
+  // The newest record that this controller has read or written.
+  [[nodiscard]] const proto::MailboxRecord& get_record() const;
   void add_mirror_connection(std::unique_ptr<Connection> connection);
 
   // Operator requests. See admin.proto.
@@ -53,10 +55,8 @@ class Coordinator {
   // Cancelled when the epoch ends.
   Task<> take_and_serve_pool(const TakeoverRequest& request);
   Task<> serve_until_handover();
-  Task<Status> prepare_handover();
 
   [[nodiscard]] bool is_serving() const { return ownership_ && ownership_->is_serving(); }
-  [[nodiscard]] const proto::MailboxRecord& get_record() const;
   [[nodiscard]] proto::PeerStatus get_peer_status() const;
   void notify_change();
 

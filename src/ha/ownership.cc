@@ -24,7 +24,7 @@ Result<std::optional<PoolKey>> get_pool_key(const NodeContext& node,
 Ownership::Ownership(const NodeContext& node, Callback<> on_end)
     : node_(node),
       on_end_(std::move(on_end)),
-      quiesce_condition_(node.runtime),
+      commit_condition_(node.runtime),
       mailbox_(node.runtime, node.pool, node.shelves, node.replica.journal, make_reservation(node),
                {.on_shelf_change = [this](size_t index) { handle_shelf_change(index); },
                 .on_check_confirmed = [this] { handle_replication_progress(); },
@@ -67,19 +67,14 @@ void Ownership::start_serving(ReplySink& reply_sink) {
   request_checkpoint();
 }
 
-Task<Status> Ownership::quiesce() {
-  is_quiescing_ = true;
-  server_->set_writes_paused(true);
+Task<bool> Ownership::wait_until_journal_committed(Duration timeout) {
   const auto is_committed = [this] {
     return node_.replica.committed == node_.replica.get_ring().get_head();
   };
-  co_await quiesce_condition_.wait_until([&] { return is_committed() || !is_in_sync(); },
-                                         node_.get_settings().detection.peer_timeout);
-  is_quiescing_ = false;
-  if (is_committed() && is_in_sync()) co_return Status();
-  server_->set_writes_paused(false);
-  co_return make_error(ErrorCode::kUnavailable, "the mirror on {} has stopped acknowledging",
-                       node_.get_partner_name());
+  is_commit_awaited_ = true;
+  co_await commit_condition_.wait_until([&] { return is_committed() || !is_in_sync(); }, timeout);
+  is_commit_awaited_ = false;
+  co_return is_committed() && is_in_sync();
 }
 
 void Ownership::handle_partner_change() {
@@ -115,7 +110,7 @@ void Ownership::handle_shelf_change(size_t shelf_index) {
 
 void Ownership::handle_replication_progress() {
   if (server_) server_->handle_replication_progress();
-  if (is_quiescing_) quiesce_condition_.notify_all();
+  if (is_commit_awaited_) commit_condition_.notify_all();
 }
 
 void Ownership::request_checkpoint() {

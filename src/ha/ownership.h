@@ -14,19 +14,19 @@ Result<std::optional<PoolKey>> get_pool_key(const NodeContext& node,
 // epoch's activity, and leaves the replica consistent.
 class Ownership {
  public:
-  // Starts to reserve a new epoch. on_end is called when the Ownership is to be destroyed.
+  // Sends nothing to the shelves. on_end is called when the Ownership is to be destroyed.
   Ownership(const NodeContext& node, Callback<> on_end);
   Ownership(const Ownership&) = delete;
   Ownership& operator=(const Ownership&) = delete;
   ~Ownership();
 
-  // These two require that the mailbox's record has a majority under this epoch.
+  // Requires that the mailbox's record has a majority under this epoch.
   Task<Status> open_store();
-  // Also requires an open store and an indexed replica.
+  // Requires an open store and an indexed replica.
   void start_serving(ReplySink& reply_sink);
 
-  // Stops admitting writes and waits until both journals are identical. On failure, writes resume.
-  Task<Status> quiesce();
+  // Returns false if the mirror is lost or timeout passes first. Requires that writes are paused.
+  Task<bool> wait_until_journal_committed(Duration timeout);
   void handle_partner_change();
   void drop_mirror(std::string_view reason);
   // Only the first cause counts.
@@ -49,8 +49,8 @@ class Ownership {
   const NodeContext& node_;
   Callback<> on_end_;
   std::optional<Error> end_cause_;
-  bool is_quiescing_ = false;
-  Condition quiesce_condition_;
+  bool is_commit_awaited_ = false;
+  Condition commit_condition_;
   Mailbox mailbox_;
   std::unique_ptr<StoreProxy> store_;
   std::unique_ptr<Replicator> replicator_;

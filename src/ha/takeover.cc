@@ -1,18 +1,19 @@
+// The steps are those of "Taking a pool" in docs/takeover.md, in order. take_pool(), at the end of
+// the file, runs them.
 #include "ha/takeover.h"
 
 #include "base/test_hooks.h"
 #include "ha/data_loss_report.h"
 #include "ha/journal_recovery.h"
+#include "ha/ownership_record.h"
+#include "ha/standby.h"
+#include "ha/takeover_trace.h"
 #include "journal/position_encoding.h"
 
 namespace pairstore {
 namespace {
 
 constexpr size_t kReplayedRecordsPerYield = 4096;
-
-bool is_in_sync(const proto::MailboxRecord& record) {
-  return record.mirror_state() == proto::MIRROR_STATE_IN_SYNC;
-}
 
 // True if, by the record, every committed record was written to this controller's journal.
 bool has_current_journal_id(const NodeContext& node, const proto::MailboxRecord& record) {
@@ -21,12 +22,65 @@ bool has_current_journal_id(const NodeContext& node, const proto::MailboxRecord&
   return is_in_sync(record) && journal_id == record.partner_journal_id();
 }
 
-// True after a handover: the former owner is running, and its journal is identical to this one.
-bool can_keep_mirror(const NodeContext& node, const proto::MailboxRecord& record) {
-  const proto::PeerStatus* partner = node.partner.find_standby_status(record.epoch());
-  return is_in_sync(record) && partner != nullptr && partner->can_take_pool() &&
-         partner->is_journal_indexed() &&
-         decode_position(partner->journal_head()) == node.replica.get_ring().get_head();
+}  // namespace
+
+// Step 1.
+Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecord& record,
+                              const TakeoverRequest& request) {
+  const std::string& owner = record.current_owner();
+  if (const auto key = get_pool_key(node, record); !key) return forward_error(key);
+  if (request.accept_data_loss) return {};
+  if (is_in_sync(record)) {
+    if (has_current_journal_id(node, record)) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the journal of {} is not current: it was replaced, or its machine lost "
+                      "power; start {}, or if that journal is lost too, run `pairstore takeover {} "
+                      "--accept-data-loss`",
+                      node.get_name(), node.get_partner_name(), owner);
+  }
+  if (owner == node.get_name() || request.from_disk_log ||
+      node.get_settings().takeover.on_stale_mirror == StaleMirrorPolicy::kRecover) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the mirror on {} is stale; if {} is down, start it or run `pairstore takeover "
+                    "{} --from-disk-log`",
+                    node.get_name(), owner, owner);
+}
+
+Status check_journal_complete(const NodeContext& node, const proto::MailboxRecord& record) {
+  const JournalRing& ring = node.replica.get_ring();
+  if (ring.contains(decode_position(record.committed()))) return {};
+  return make_error(
+      ErrorCode::kDataLoss,
+      "the journal has a gap: the records that {} can reach end at LSN {}, but LSN {} "
+      "was committed; start {}, or run `pairstore takeover {} --accept-data-loss`",
+      node.get_name(), ring.get_head().lsn, record.committed().lsn(), node.get_partner_name(),
+      record.current_owner());
+}
+
+namespace {
+
+// Step 3, the fence. Returns the record that the new epoch has adopted.
+Task<Result<proto::MailboxRecord>> reserve_epoch(const NodeContext& node, Mailbox& mailbox,
+                                                 const TakeoverRequest& request) {
+  record_probe("takeover.started");
+  // A shelf that has received this request rejects all I/O of the former owner.
+  mailbox.get_reservation().reserve_shelves();
+  const Status status = co_await mailbox.adopt_record(request.observed_epoch);
+  if (!status) co_return forward_error(status);
+  record_probe("takeover.reserved");
+
+  const proto::MailboxRecord& adopted = mailbox.get_record();
+  if (adopted.epoch() > request.observed_epoch) {
+    co_return make_error(ErrorCode::kUnavailable, "the pool has moved on to epoch {}",
+                         adopted.epoch());
+  }
+  if (const Status allowed = check_takeover_allowed(node, adopted, request); !allowed) {
+    record_probe("takeover.refused_after_reserve");
+    co_return make_error(ErrorCode::kUnavailable, "{}", allowed.error().message);
+  }
+  co_return adopted;
 }
 
 // Since the takeover that set the fallback, every commit has gone to the disk log. Each earlier one
@@ -71,63 +125,46 @@ Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
   co_return Status();
 }
 
-// Returns the position after which records must be written to the disk log before a reply may
-// depend on them.
-JournalPosition get_known_committed_position(const Replica& replica,
-                                             const proto::MailboxRecord& adopted) {
-  const JournalPosition checkpoint = decode_position(adopted.checkpoint());
-  if (!is_in_sync(adopted)) return std::max(checkpoint, decode_position(adopted.disk_log_start()));
-  const JournalPosition committed = decode_position(adopted.committed());
-  return replica.is_indexed ? std::max(committed, replica.committed) : committed;
+// True after a handover: the former owner is running, and its journal is identical to this one.
+bool can_keep_mirror(const NodeContext& node, const proto::MailboxRecord& record) {
+  const proto::PeerStatus* partner = node.partner.find_standby_status(record.epoch());
+  return is_in_sync(record) && partner != nullptr && partner->can_take_pool() &&
+         partner->is_journal_indexed() &&
+         decode_position(partner->journal_head()) == node.replica.get_ring().get_head();
 }
 
-// Step 5. Returns the committed position that the new epoch starts from.
-JournalPosition write_ownership_record(const NodeContext& node, Mailbox& mailbox,
-                                       const proto::MailboxRecord& adopted, bool has_lost_data) {
-  const bool was_owner = adopted.current_owner() == node.get_name();
-  const bool keeps_mirror = !has_lost_data && can_keep_mirror(node, adopted);
-  const JournalPosition head = node.replica.get_ring().get_head();
-  JournalPosition committed = get_known_committed_position(node.replica, adopted);
-  if (keeps_mirror) {
-    record_probe("takeover.keeps_mirror");
-    committed = head;
-  } else if (has_lost_data) {
-    committed = decode_position(adopted.checkpoint());
+NewOwner describe_new_owner(const NodeContext& node, const proto::MailboxRecord& adopted,
+                            bool has_lost_data) {
+  const Replica& replica = node.replica;
+  const proto::PeerStatus* partner = node.partner.find_standby_status(adopted.epoch());
+  NewOwner owner{.name = node.get_name(),
+                 .journal_id = replica.journal.get_journal_id(),
+                 .head = replica.get_ring().get_head(),
+                 .can_keep_mirror = can_keep_mirror(node, adopted),
+                 .has_lost_data = has_lost_data,
+                 .is_giveback_manual = partner != nullptr && partner->is_giveback_manual()};
+  if (replica.is_indexed) owner.committed = replica.committed;
+  // A pool gets its key before its first record.
+  if (owner.head.lsn == 0 && adopted.wrapped_pool_key().empty() && !node.master_key.empty()) {
+    owner.wrapped_pool_key = generate_wrapped_pool_key(node.runtime, node.master_key);
   }
-  if (is_mutation_enabled("mailbox-write-back") && was_owner && !is_in_sync(adopted) &&
-      adopted.epoch() != 0) {
-    return committed;
-  }
-
-  mailbox.update_record([&](proto::MailboxRecord& record) {
-    // A pool gets its key before its first record.
-    if (head.lsn == 0 && adopted.wrapped_pool_key().empty() && !node.master_key.empty()) {
-      record.set_wrapped_pool_key(generate_wrapped_pool_key(node.runtime, node.master_key));
-    }
-    record.set_current_owner(node.get_name());
-    record.set_mirror_state(keeps_mirror ? proto::MIRROR_STATE_IN_SYNC : proto::MIRROR_STATE_STALE);
-    record.set_owner_journal_id(node.replica.journal.get_journal_id());
-    if (!was_owner) record.set_partner_journal_id(adopted.owner_journal_id());
-    *record.mutable_disk_log_start() = encode_position(committed);
-    // The former owner may have acknowledged any record up to the head.
-    *record.mutable_committed() = encode_position(head);
-    if (has_lost_data || committed == head) {
-      record.clear_fallback();
-    } else if (is_in_sync(adopted) || !adopted.has_fallback()) {
-      *record.mutable_fallback()->mutable_committed() = adopted.committed();
-      if (is_in_sync(adopted))
-        record.mutable_fallback()->set_journal_id(record.partner_journal_id());
-    }
-    if (has_lost_data) record.set_data_generation(adopted.data_generation() + 1);
-    if (!was_owner) {
-      const proto::PeerStatus* partner = node.partner.find_standby_status(adopted.epoch());
-      record.set_is_giveback_manual(partner != nullptr && partner->is_giveback_manual());
-    }
-  });
-  return committed;
+  return owner;
 }
 
-// Builds the index, the catalog and the duplicate table, unless mirroring has kept them current.
+// Step 5.
+Task<> write_ownership_record(Mailbox& mailbox, const proto::MailboxRecord& adopted,
+                              const proto::MailboxRecord& record) {
+  if (is_in_sync(record)) record_probe("takeover.keeps_mirror");
+  if (is_mutation_enabled("mailbox-write-back") && !is_in_sync(adopted) && adopted.epoch() != 0 &&
+      adopted.current_owner() == record.current_owner()) {
+    co_return;
+  }
+  mailbox.replace_record(record);
+  co_await mailbox.wait_until_durable();
+}
+
+// Step 6. Builds the index, the catalog and the duplicate table, unless mirroring has kept them
+// current.
 Task<Status> replay_journal(const NodeContext& node, Store& store, JournalPosition checkpoint) {
   Replica& replica = node.replica;
   if (replica.is_indexed) {
@@ -149,60 +186,37 @@ Task<Status> replay_journal(const NodeContext& node, Store& store, JournalPositi
   co_return Status();
 }
 
+// Step 7.
+void serve_hosts(const NodeContext& node, Ownership& ownership, HostFrontEnd& hosts) {
+  ownership.start_serving(hosts);
+  proto::OwnerAnnouncement announcement;
+  announcement.set_is_owner(true);
+  announcement.set_epoch(ownership.get_epoch());
+  announcement.set_last_lsn(node.replica.get_ring().get_head().lsn);
+  announcement.set_data_generation(ownership.get_mailbox().get_record().data_generation());
+  hosts.set_pool_state(&node.replica.state);
+  hosts.start_serving(ownership.get_server(), announcement);
+}
+
 }  // namespace
 
-Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecord& record,
-                              const TakeoverRequest& request) {
-  const std::string& owner = record.current_owner();
-  if (const auto key = get_pool_key(node, record); !key) return forward_error(key);
-  if (request.accept_data_loss) return {};
-  if (is_in_sync(record)) {
-    if (has_current_journal_id(node, record)) return {};
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the journal of {} is not current: it was replaced, or its machine lost "
-                      "power; start {}, or if that journal is lost too, run `pairstore takeover {} "
-                      "--accept-data-loss`",
-                      node.get_name(), node.get_partner_name(), owner);
-  }
-  if (owner == node.get_name() || request.from_disk_log ||
-      node.get_settings().takeover.on_stale_mirror == StaleMirrorPolicy::kRecover) {
-    return {};
-  }
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "the mirror on {} is stale; if {} is down, start it or run `pairstore takeover "
-                    "{} --from-disk-log`",
-                    node.get_name(), owner, owner);
-}
-
-Status check_journal_complete(const NodeContext& node, const proto::MailboxRecord& record) {
-  const JournalRing& ring = node.replica.get_ring();
-  if (ring.contains(decode_position(record.committed()))) return {};
-  return make_error(
-      ErrorCode::kDataLoss,
-      "the journal has a gap: the records that {} can reach end at LSN {}, but LSN {} "
-      "was committed; start {}, or run `pairstore takeover {} --accept-data-loss`",
-      node.get_name(), ring.get_head().lsn, record.committed().lsn(), node.get_partner_name(),
-      record.current_owner());
-}
-
-Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Ownership& ownership,
-                                       const TakeoverRequest& request, TakeoverTrace& trace) {
+Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby,
+                                       Ownership& ownership, HostFrontEnd& hosts,
+                                       const TakeoverRequest& request) {
+  TakeoverTrace trace(node, standby.get_record(), request.detection_time);
   Mailbox& mailbox = ownership.get_mailbox();
 
-  // Step 3: fence the former owner, and check the record again.
-  record_probe("takeover.started");
-  Status status = co_await mailbox.adopt_record(request.observed_epoch);
+  // Step 1: check the record that the standby has read.
+  Status status = check_takeover_allowed(node, standby.get_record(), request);
   if (!status) co_return forward_error(status);
-  record_probe("takeover.reserved");
-  proto::MailboxRecord adopted = mailbox.get_record();
-  if (adopted.epoch() > request.observed_epoch) {
-    co_return make_error(ErrorCode::kUnavailable, "the pool has moved on to epoch {}",
-                         adopted.epoch());
-  }
-  if (status = check_takeover_allowed(node, adopted, request); !status) {
-    record_probe("takeover.refused_after_reserve");
-    co_return make_error(ErrorCode::kUnavailable, "{}", status.error().message);
-  }
+
+  // Step 2: close the mirror connection, so that the former owner can commit nothing.
+  standby.stop_mirroring();
+
+  // Step 3: fence the former owner at the shelves, and check the record again.
+  Result<proto::MailboxRecord> reserved = co_await reserve_epoch(node, mailbox, request);
+  if (!reserved) co_return forward_error(reserved);
+  proto::MailboxRecord& adopted = *reserved;
   trace.finish_phase("fence");
 
   // Step 4: find the end of the journal, and make sure that nothing before it is missing.
@@ -221,8 +235,9 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Ownership& owner
   trace.finish_phase("recover");
 
   // Step 5: become the owner.
-  const JournalPosition committed = write_ownership_record(node, mailbox, adopted, has_lost_data);
-  co_await mailbox.wait_until_durable();
+  const proto::MailboxRecord record =
+      make_ownership_record(adopted, describe_new_owner(node, adopted, has_lost_data));
+  co_await write_ownership_record(mailbox, adopted, record);
   record_probe("takeover.record_written");
   if (has_lost_data) node.logger.log_error("{}", result.data_loss);
   trace.finish_phase("record");
@@ -234,9 +249,15 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Ownership& owner
   status =
       co_await replay_journal(node, ownership.get_store(), decode_position(adopted.checkpoint()));
   if (!status) co_return forward_error(status);
-  node.replica.committed = committed;
+  node.replica.committed = decode_position(record.disk_log_start());
   node.replica.is_indexed = true;
   trace.finish_phase("replay");
+
+  // Step 7: serve, and announce the epoch to the hosts.
+  serve_hosts(node, ownership, hosts);
+  trace.finish_phase("resume");
+  trace.log_event(ownership.get_epoch(), request.reason);
+  record_probe("takeover.serving");
   co_return result;
 }
 

@@ -1,10 +1,12 @@
 // Takeover, giveback and restart recovery: the one procedure by which a controller takes a pool.
 #pragma once
 
+#include "frontend/host_front_end.h"
 #include "ha/ownership.h"
-#include "ha/takeover_trace.h"
 
 namespace pairstore {
+
+class Standby;
 
 struct TakeoverRequest {
   std::string reason;
@@ -30,9 +32,9 @@ Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecor
 // Fails with kDataLoss unless the replica's scanned ring reaches the record's committed position.
 Status check_journal_complete(const NodeContext& node, const proto::MailboxRecord& record);
 
-// Steps 3 to 6. The caller has done step 1 and closed the mirror connection, which is step 2,
-// before it created ownership. On success, ownership is ready to serve.
-Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Ownership& ownership,
-                                       const TakeoverRequest& request, TakeoverTrace& trace);
+// On success, ownership serves the hosts. It must be new.
+Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby,
+                                       Ownership& ownership, HostFrontEnd& hosts,
+                                       const TakeoverRequest& request);
 
 }  // namespace pairstore

@@ -128,6 +128,12 @@ void Mailbox::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> chang
   send_broadcast(writes_);
 }
 
+void Mailbox::replace_record(proto::MailboxRecord record) {
+  record.set_version(record_.version());
+  *record.mutable_log_disk_ids() = record_.log_disk_ids();
+  update_record([&record](proto::MailboxRecord& current) { current = std::move(record); });
+}
+
 Task<> Mailbox::wait_until_durable() {
   const uint64_t version = writes_.latest;
   co_await condition_.wait_until([&] { return writes_.confirmed >= version; });

@@ -23,17 +23,20 @@ class Mailbox {
     Callback<const Error&> on_failure;
   };
 
-  // Starts to reserve an epoch higher than any that the shelf clients have seen.
+  // Chooses an epoch higher than any that the shelf clients have seen, and sends nothing.
   Mailbox(Clock& clock, const PoolLocator& pool, ShelfClients& shelves, JournalRegion& journal,
           proto::Reservation reservation, Callbacks callbacks);
 
-  // The prepare phase: waits for a reserved majority and adopts its newest record.
+  // Ends the prepare phase that reserve_shelves() has started: waits for a reserved majority and
+  // adopts its newest record.
   Task<Status> adopt_record(Epoch observed_epoch);
 
   // The last record adopted or written, which may not have a majority yet.
   [[nodiscard]] const proto::MailboxRecord& get_record() const { return record_; }
   // The accept phase: changes the record and starts to write it.
   void update_record(absl::FunctionRef<void(proto::MailboxRecord&)> change);
+  // Writes record, with the version and the shelves' identities of the current one.
+  void replace_record(proto::MailboxRecord record);
   // Waits until the record, as of this call, or a later one has a majority.
   Task<> wait_until_durable();
   // Resumes once two shelves have answered a request that was sent after this call.

@@ -70,6 +70,7 @@ class PoolChecker final : private DiskArray {
         ShelfReservation::Callbacks{
             .on_shelf_change = [this](size_t index) { handle_shelf_change(index); },
             .on_conflict = [this](const Error& error) { handle_conflict(error); }});
+    reservation_->reserve_shelves();
     const auto are_all_reserved = [this] {
       return std::ranges::all_of(states_, [](const auto& state) { return state.has_value(); });
     };

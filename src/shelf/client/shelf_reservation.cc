@@ -5,9 +5,12 @@ ShelfReservation::ShelfReservation(ShelfClients& shelves, proto::Reservation res
                                    Callbacks callbacks)
     : ShelfSessions(shelves, reservation.epoch(), std::move(callbacks.on_conflict)),
       reservation_(std::move(reservation)),
-      on_shelf_change_(std::move(callbacks.on_shelf_change)) {
+      on_shelf_change_(std::move(callbacks.on_shelf_change)) {}
+
+void ShelfReservation::reserve_shelves() {
+  is_reserving_ = true;
   for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
-    if (shelves[shelf_index]->is_connected()) handle_connect(shelf_index);
+    if (get_client(shelf_index).is_connected()) handle_connect(shelf_index);
   }
 }
 
@@ -35,6 +38,7 @@ void ShelfReservation::end_session(size_t shelf_index, uint64_t session_token, c
 }
 
 void ShelfReservation::handle_connect(size_t shelf_index) {
+  if (!is_reserving_) return;
   const std::string message = reservation_.SerializeAsString();
   const std::array payload{view_as_bytes(message)};
   get_client(shelf_index)

@@ -4,7 +4,7 @@
 
 namespace pairstore {
 
-// One epoch's reservation of a pool's disks. Reserves each shelf whenever it connects.
+// One epoch's reservation of a pool's disks.
 class ShelfReservation final : public ShelfSessions {
  public:
   struct Callbacks {
@@ -16,7 +16,9 @@ class ShelfReservation final : public ShelfSessions {
 
   ShelfReservation(ShelfClients& shelves, proto::Reservation reservation, Callbacks callbacks);
 
-  // These two return the members of the shelf's session.
+  // Sends the reserve request to each connected shelf, and from now on to each that connects.
+  void reserve_shelves();
+
   [[nodiscard]] const std::optional<proto::ShelfState>& get_shelf_state(size_t shelf_index) const {
     return get_session(shelf_index).state;
   }
@@ -38,6 +40,7 @@ class ShelfReservation final : public ShelfSessions {
 
   proto::Reservation reservation_;
   Callback<size_t> on_shelf_change_;
+  bool is_reserving_ = false;
 };
 
 }  // namespace pairstore

@@ -1,0 +1,35 @@
+// The content of the mailbox record that makes a controller the owner: step 5 of a takeover.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "journal/record.h"
+#include "protocol/mailbox.pb.h"
+
+namespace pairstore {
+
+// What the new owner knows besides the adopted record.
+struct NewOwner {
+  std::string name;
+  uint64_t journal_id = 0;
+  JournalPosition head;  // The end of the recovered journal.
+  // Set if this process has mirrored or owned the pool: a position that it knows to be committed.
+  std::optional<JournalPosition> committed;
+  // The former owner has handed the pool over, and its journal is identical.
+  bool can_keep_mirror = false;
+  bool has_lost_data = false;
+  bool is_giveback_manual = false;
+  std::string wrapped_pool_key;  // Empty unless the pool is new and encrypted.
+};
+
+inline bool is_in_sync(const proto::MailboxRecord& record) {
+  return record.mirror_state() == proto::MIRROR_STATE_IN_SYNC;
+}
+
+// The result's disk_log_start is the committed position that the new epoch starts from. The mailbox
+// sets the epoch and the version.
+proto::MailboxRecord make_ownership_record(const proto::MailboxRecord& adopted,
+                                           const NewOwner& owner);
+
+}  // namespace pairstore

@@ -1,0 +1,121 @@
+#include "ha/ownership_record.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "journal/position_encoding.h"
+
+namespace pairstore {
+namespace {
+
+constexpr auto kStale = proto::MIRROR_STATE_STALE;
+constexpr auto kResyncing = proto::MIRROR_STATE_RESYNCING;
+constexpr auto kInSync = proto::MIRROR_STATE_IN_SYNC;
+
+JournalPosition make_position(Lsn lsn) {
+  return {.epoch = 1, .lsn = lsn, .offset = lsn * kRecordAlignment};
+}
+
+// A record in which a, with journal ID 1, owns the pool, and b has journal ID 2.
+struct AdoptedRecord {
+  proto::MirrorState mirror_state = kInSync;
+  Lsn disk_log_start = 5;
+  Lsn fallback = 0;  // 0 for none.
+
+  [[nodiscard]] proto::MailboxRecord to_message() const {
+    proto::MailboxRecord record;
+    record.set_current_owner("a");
+    record.set_owner_journal_id(1);
+    record.set_partner_journal_id(2);
+    record.set_mirror_state(mirror_state);
+    *record.mutable_checkpoint() = encode_position(make_position(10));
+    *record.mutable_disk_log_start() = encode_position(make_position(disk_log_start));
+    *record.mutable_committed() = encode_position(make_position(20));
+    if (fallback != 0) {
+      *record.mutable_fallback()->mutable_committed() = encode_position(make_position(fallback));
+    }
+    return record;
+  }
+};
+
+std::string summarize_record(const proto::MailboxRecord& record) {
+  std::string text = fmt::format("{} {} journals={},{} log={} committed={}", record.current_owner(),
+                                 is_in_sync(record) ? "in_sync" : "stale",
+                                 record.owner_journal_id(), record.partner_journal_id(),
+                                 record.disk_log_start().lsn(), record.committed().lsn());
+  if (record.has_fallback()) {
+    text += fmt::format(" fallback={}", record.fallback().committed().lsn());
+    if (record.fallback().has_journal_id())
+      text += fmt::format("@{}", record.fallback().journal_id());
+  }
+  if (record.data_generation() != 0)
+    text += fmt::format(" generation={}", record.data_generation());
+  if (record.is_giveback_manual()) text += " manual_giveback";
+  return text;
+}
+
+struct OwnershipCase {
+  std::string_view description;
+  AdoptedRecord adopted;
+  NewOwner owner;
+  std::string_view expected;
+};
+
+TEST(OwnershipRecordTest, FollowsFromAdoptedRecordAndNewOwner) {
+  const JournalPosition head = make_position(30);
+  const std::vector<OwnershipCase> cases{
+      {"the partner takes over",
+       {},
+       {.name = "b", .journal_id = 2, .head = head, .committed = make_position(25)},
+       "b stale journals=2,1 log=25 committed=30 fallback=20@1"},
+      {"the partner knows that its whole journal is committed",
+       {},
+       {.name = "b", .journal_id = 2, .head = head, .committed = head},
+       "b stale journals=2,1 log=30 committed=30"},
+      {"the owner restarts",
+       {},
+       {.name = "a", .journal_id = 1, .head = head},
+       "a stale journals=1,2 log=20 committed=30 fallback=20@2"},
+      {"a planned takeover",
+       {},
+       {.name = "b",
+        .journal_id = 2,
+        .head = head,
+        .can_keep_mirror = true,
+        .is_giveback_manual = true},
+       "b in_sync journals=2,1 log=30 committed=30 manual_giveback"},
+      {"the disk log starts before the checkpoint",
+       {.mirror_state = kStale},
+       {.name = "a", .journal_id = 7, .head = head},
+       "a stale journals=7,2 log=10 committed=30 fallback=20"},
+      {"the disk log starts after the checkpoint",
+       {.mirror_state = kResyncing, .disk_log_start = 15},
+       {.name = "b", .journal_id = 2, .head = head, .committed = make_position(25)},
+       "b stale journals=2,1 log=15 committed=30 fallback=20"},
+      {"the previous takeover has committed nothing",
+       {.mirror_state = kStale, .disk_log_start = 15, .fallback = 12},
+       {.name = "a", .journal_id = 1, .head = head},
+       "a stale journals=1,2 log=15 committed=30 fallback=12"},
+      {"the operator accepts data loss",
+       {.fallback = 12},
+       {.name = "b",
+        .journal_id = 7,
+        .head = make_position(14),
+        .can_keep_mirror = true,
+        .has_lost_data = true},
+       "b stale journals=7,1 log=10 committed=14 generation=1"},
+  };
+  for (const auto& [description, adopted, owner, expected] : cases) {
+    EXPECT_EQ(summarize_record(make_ownership_record(adopted.to_message(), owner)), expected)
+        << description;
+  }
+}
+
+TEST(OwnershipRecordTest, KeepsPoolKeyUnlessPoolIsNew) {
+  const proto::MailboxRecord first = make_ownership_record({}, {.wrapped_pool_key = "key"});
+  EXPECT_EQ(first.wrapped_pool_key(), "key");
+  EXPECT_EQ(make_ownership_record(first, {}).wrapped_pool_key(), "key");
+}
+
+}  // namespace
+}  // namespace pairstore
