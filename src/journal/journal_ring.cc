@@ -28,6 +28,11 @@ void JournalRing::truncate_suffix(const JournalPosition& position) {
   head_ = position;
 }
 
+void JournalRing::erase_next_header() {
+  const std::array<std::byte, sizeof(RecordHeader)> zeroes{};
+  std::ignore = store_bytes(head_.offset, zeroes);  // A full ring has no next header.
+}
+
 bool JournalRing::contains(const JournalPosition& position) const {
   if (position == head_ || position == tail_) return true;
   if (position.offset <= tail_.offset || position.offset >= head_.offset ||

@@ -39,6 +39,8 @@ class JournalRing {
   void truncate_prefix(const JournalPosition& position);
   // Discards the records after position. Requires contains(position).
   void truncate_suffix(const JournalPosition& position);
+  // Ends the chain in memory at the head, so that no scan finds a record after it.
+  void erase_next_header();
   // True if position is the tail or the end of a live record.
   [[nodiscard]] bool contains(const JournalPosition& position) const;
 

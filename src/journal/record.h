@@ -4,6 +4,7 @@
 #include "base/bytes.h"
 #include "base/types.h"
 #include "pairstore/error.h"
+#include "protocol/feature_level.h"
 
 namespace pairstore {
 
@@ -14,9 +15,15 @@ enum class RecordType : uint8_t {
   kBoundary = 2,  // Ends the records of one checkpoint.
   kWrite = 3,     // The payload is the data.
   kZero = 4,
-  kCommand = 5,  // The payload is a proto::JournalCommand.
-  kRefusal = 6,  // A request failed with status. Its duplicates must fail too.
+  kCommand = 5,        // The payload is a proto::JournalCommand.
+  kRefusal = 6,        // A request failed with status. Its duplicates must fail too.
+  kCommandResult = 7,  // status is the owner's result of the preceding kCommand.
 };
+
+// Returns the feature level that a pool needs before its owner writes a record of this type.
+constexpr FeatureLevel get_required_feature_level(RecordType type) {
+  return type == RecordType::kCommandResult ? 2 : kFirstFeatureLevel;
+}
 
 struct RecordHeader {
   uint32_t crc;  // CRC32C of the rest of the header and, except for kPadding, the payload.

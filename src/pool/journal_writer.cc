@@ -1,5 +1,7 @@
 #include "pool/journal_writer.h"
 
+#include "protocol/unknown_fields.h"
+
 namespace pairstore {
 namespace {
 
@@ -8,7 +10,7 @@ constexpr uint64_t kGenerationsPerRing = 16;
 constexpr uint64_t kMaxGenerationSize = 32 * kMiB;
 // Bounds the generations that volume operations end early.
 constexpr uint64_t kMaxExtraGenerationCount = 48;
-// For the boundary and session expiry records that can accompany a request's record.
+// For the boundary, result and session expiry records that can accompany a request's record.
 constexpr uint64_t kReservedBytes = kBlockSize;
 
 }  // namespace
@@ -36,6 +38,7 @@ Status JournalWriter::append_record(RecordHeader header,
                                     absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
   header.epoch = epoch_;
   Status status = state_.apply_record(ring_.append_record(header, fill_payload));
+  if (header.type == RecordType::kCommand) append_command_result(status);
   // Under backpressure, larger checkpoints spread their fixed costs over more writes.
   const uint64_t size_limit = ring_.is_half_full() ? 2 * generation_size_ : generation_size_;
   if (ring_.get_head().offset - state_.get_generations().back().begin_offset >= size_limit) {
@@ -46,15 +49,29 @@ Status JournalWriter::append_record(RecordHeader header,
 }
 
 Status JournalWriter::append_command(RecordHeader header, const proto::JournalCommand& command) {
+  const std::string encoding = command.SerializeAsString();
+  // A newer client's fields would be ignored here, but not by a newer partner.
+  if (Status status = check_fields_known(command.GetTypeName(), view_as_bytes(encoding)); !status) {
+    header.type = RecordType::kRefusal;
+    header.status = status.error().code;
+    std::ignore = append_record(header, [](MutableByteSpan /*payload*/) {});
+    return status;
+  }
   if (state_.is_volume_operation(command.host_command()) &&
       state_.get_generations().back().index.has_data()) {
     seal_generation();
   }
   header.type = RecordType::kCommand;
-  header.length = static_cast<uint32_t>(command.ByteSizeLong());
-  return append_record(header, [&](MutableByteSpan payload) {
-    command.SerializeToArray(payload.data(), static_cast<int>(payload.size()));
-  });
+  header.length = static_cast<uint32_t>(encoding.size());
+  return append_record(
+      header, [&](MutableByteSpan payload) { copy_into(payload, view_as_bytes(encoding)); });
+}
+
+void JournalWriter::append_command_result(const Status& result) {
+  constexpr RecordType kType = RecordType::kCommandResult;
+  if (replication_.get_pool_feature_level() < get_required_feature_level(kType)) return;
+  ring_.append_record(
+      {.epoch = epoch_, .type = kType, .status = result ? ErrorCode::kOk : result.error().code});
 }
 
 void JournalWriter::seal_generation() {

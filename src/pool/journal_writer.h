@@ -24,6 +24,9 @@ class JournalWriter {
   void seal_generation();
 
  private:
+  // Lets the mirror and a replay compare their result of the last command with this one.
+  void append_command_result(const Status& result);
+
   PoolState& state_;
   JournalRing& ring_;
   Replication& replication_;

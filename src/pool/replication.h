@@ -16,6 +16,8 @@ class Replication {
   virtual void request_commit() = 0;
   // The records up to this position survive the loss of either controller.
   [[nodiscard]] virtual const JournalPosition& get_committed_position() const = 0;
+  // The pool's level, which both controllers support and a shelf majority has recorded.
+  [[nodiscard]] virtual FeatureLevel get_pool_feature_level() const = 0;
 
   // Returns the ID of an ownership check that starts after this call. IDs never decrease.
   virtual uint64_t request_ownership_check() = 0;

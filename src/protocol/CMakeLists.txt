@@ -15,3 +15,14 @@ foreach(schema IN LISTS schemas)
   target_sources(pairstore_protocol PRIVATE ${outputs})
 endforeach()
 target_include_directories(pairstore_protocol SYSTEM PUBLIC ${generated_directory})
+
+# The descriptors of the journal's messages, for unknown_fields.cc.
+set(descriptors ${generated_directory}/protocol/pool_state.descriptors)
+add_custom_command(
+  OUTPUT ${descriptors}.inc
+  COMMAND protobuf::protoc --descriptor_set_out=${descriptors} --include_imports
+          -I${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR}/pool_state.proto
+  COMMAND ${CMAKE_COMMAND} -DINPUT=${descriptors} -DOUTPUT=${descriptors}.inc -P
+          ${CMAKE_CURRENT_SOURCE_DIR}/embed_bytes.cmake
+  DEPENDS ${schemas})
+target_sources(pairstore_protocol PRIVATE ${descriptors}.inc)

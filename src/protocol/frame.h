@@ -15,13 +15,14 @@ inline constexpr size_t kMaxHostFrameBodySize = 257 * kKiB;
 
 // What a connection is for. The connecting side names it in the handshake.
 enum class Service : uint8_t {
-  kHost = 1,       // Host to controller: host_protocol.h.
-  kRelay = 2,      // Host to controller, which forwards every frame to and from its partner.
-  kAdmin = 3,      // Operator to controller: admin.proto.
-  kWatchdog = 4,   // Watchdog to its controller's partner: watchdog.proto.
-  kHeartbeat = 5,  // Controller to partner: pair.proto.
-  kMirror = 6,     // Owner to partner: pair.proto and mirror_protocol.h.
-  kShelf = 7,      // Controller to shelf: shelf_protocol.h.
+  kHost = 1,         // Host to controller: host_protocol.h.
+  kRelay = 2,        // Host to controller, which forwards every frame to and from its partner.
+  kAdmin = 3,        // Operator to controller: admin.proto.
+  kWatchdog = 4,     // Watchdog to its controller's partner: watchdog.proto.
+  kHeartbeat = 5,    // Controller to partner: pair.proto.
+  kMirror = 6,       // Owner to partner: pair.proto and mirror_protocol.h.
+  kShelf = 7,        // Controller to shelf: shelf_protocol.h.
+  kJournalRead = 8,  // Controller to partner: mirror_protocol.h.
 };
 
 enum class FrameType : uint32_t {
@@ -38,6 +39,9 @@ enum class FrameType : uint32_t {
   kMirrorStart = 80,
   kMirrorAppend = 81,
   kMirrorAck = 82,
+  kMirrorMetadata = 83,
+  kJournalReadRequest = 84,
+  kJournalReadReply = 85,
   kShelfRequest = 96,
   kShelfReply = 97,
 };

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "protocol/endpoints.h"
+#include "protocol/feature_level.h"
 
 namespace pairstore {
 namespace {
@@ -126,6 +127,7 @@ void PartnerMonitor::send_heartbeat() {
     });
   }
   sent_status_ = callbacks_.get_local_status();
+  sent_status_.set_feature_level(kSupportedFeatureLevel);
   outgoing_connection_->send_message(FrameType::kPeerStatus, sent_status_);
 }
 

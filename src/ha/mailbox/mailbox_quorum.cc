@@ -23,10 +23,17 @@ proto::MailboxRecord make_initial_record(const PoolLocator& pool) {
 }
 
 Status check_compatibility(const PoolLocator& pool, const proto::MailboxRecord& record) {
-  if (record.format_version() != kMailboxFormatVersion) {
+  if (record.format_version() == 0 || record.format_version() > kMailboxFormatVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "the mailbox has format version {}, but this release reads version {}",
+                      "the mailbox has format version {}, but this release reads versions 1 to {}; "
+                      "run the release that wrote it",
                       record.format_version(), kMailboxFormatVersion);
+  }
+  if (get_feature_level(record) > kSupportedFeatureLevel) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the pool is at feature level {}, but this release supports levels up to {}; "
+                      "upgrade this controller",
+                      get_feature_level(record), kSupportedFeatureLevel);
   }
   if (record.home_owner() != get_home_owner(pool) ||
       record.journal_capacity_bytes() != get_journal_capacity(pool)) {
@@ -88,6 +95,8 @@ Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfSt
   if (const Status status = check_compatibility(pool, quorum.record); !status) {
     return forward_error(status);
   }
+  // Version 1 needs no conversion. The first write of a takeover raises it on the shelves.
+  quorum.record.set_format_version(kMailboxFormatVersion);
   return quorum;
 }
 

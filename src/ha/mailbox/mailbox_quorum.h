@@ -9,7 +9,8 @@
 
 namespace pairstore {
 
-inline constexpr uint32_t kMailboxFormatVersion = 1;
+// Version 2 has a feature level. Release 0.1.0, which would ignore that, refuses the version.
+inline constexpr uint32_t kMailboxFormatVersion = 2;
 
 // By shelf: its reply, or nullopt if it has not answered.
 using ShelfStates = std::array<std::optional<proto::ShelfState>, kShelfCount>;

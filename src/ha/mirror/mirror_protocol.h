@@ -1,5 +1,6 @@
-// The mirror connection. After a proto::MirrorStart, the owner sends kMirrorAppend frames, and the
-// partner answers each batch of them with one kMirrorAck.
+// The mirror connection. After a proto::MirrorStart and the kMirrorMetadata frames that it
+// announces, the owner sends kMirrorAppend frames. The partner answers each batch of them with one
+// kMirrorAck.
 #pragma once
 
 #include "journal/record.h"

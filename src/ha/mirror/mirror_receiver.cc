@@ -1,7 +1,6 @@
 #include "ha/mirror/mirror_receiver.h"
 
 #include "base/test_hooks.h"
-#include "ha/mirror/mirror_protocol.h"
 #include "journal/position_encoding.h"
 
 namespace pairstore {
@@ -10,6 +9,7 @@ MirrorReceiver::MirrorReceiver(Clock& clock, Replica& replica,
                                std::unique_ptr<Connection> connection, Callback<> on_change)
     : clock_(clock),
       replica_(replica),
+      replayer_(replica.state),
       connection_(std::move(connection)),
       on_change_(std::move(on_change)),
       acknowledgement_timer_(clock.create_timer([this] { send_acknowledgement(); })) {
@@ -24,6 +24,12 @@ MirrorReceiver::MirrorReceiver(Clock& clock, Replica& replica,
 }
 
 Status MirrorReceiver::check_start(const proto::MailboxRecord& record) const {
+  if (get_feature_level(start_) > kSupportedFeatureLevel) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the mirror stream is at feature level {}, but the partner supports levels "
+                      "up to {}; upgrade it",
+                      get_feature_level(start_), kSupportedFeatureLevel);
+  }
   const auto expected_state =
       start_.is_continuation() ? proto::MIRROR_STATE_IN_SYNC : proto::MIRROR_STATE_RESYNCING;
   if (record.epoch() != start_.epoch() || record.partner_journal_id() != start_.journal_id() ||
@@ -53,7 +59,8 @@ Status MirrorReceiver::accept() {
     replica_.is_indexed = false;
     replica_.journal.set_journal_id(start_.journal_id());
     replica_.get_ring().reset(start);
-    Status status = replica_.state.load_checkpoint(view_as_bytes(start_.checkpoint_metadata()));
+    const std::string metadata = std::move(*start_.mutable_checkpoint_metadata());
+    Status status = replayer_.load_checkpoint(view_as_bytes(metadata));
     if (!status) return status;
     replica_.is_indexed = true;
     replica_.committed = start;
@@ -76,38 +83,75 @@ void MirrorReceiver::handle_frame(FrameType type, ByteSpan body) {
 }
 
 Status MirrorReceiver::handle_start(FrameType type, ByteSpan body) {
-  auto start = parse_message<proto::MirrorStart>(body);
-  if (type != FrameType::kMirrorStart || !start) {
-    return make_error(ErrorCode::kProtocolError, "malformed MirrorStart");
+  const uint64_t remaining_size = start_.remaining_metadata_size();
+  if (remaining_size == 0) {
+    auto start = parse_message<proto::MirrorStart>(body);
+    if (type != FrameType::kMirrorStart || !start ||
+        start->remaining_metadata_size() > std::numeric_limits<int>::max()) {
+      return std::unexpected(make_malformed_frame_error(type));
+    }
+    start_ = std::move(*start);
+  } else if (type == FrameType::kMirrorMetadata && body.size() <= remaining_size) {
+    start_.mutable_checkpoint_metadata()->append(view_as_text(body));
+    start_.set_remaining_metadata_size(remaining_size - body.size());
+  } else {
+    return std::unexpected(make_malformed_frame_error(type));
   }
-  start_ = std::move(*start);
+  if (start_.remaining_metadata_size() > 0) return {};
   has_start_ = true;
   connection_->set_reading_paused(true);
   on_change_();
   return {};
 }
 
+Status MirrorReceiver::check_append(FrameType type,
+                                    const std::optional<MirrorAppend>& append) const {
+  if (type != FrameType::kMirrorAppend || !append) {
+    return std::unexpected(make_malformed_frame_error(type));
+  }
+  if (append->offset == received_offset_) return {};
+  return make_error(ErrorCode::kProtocolError, "mirror append starts at offset {}, expected {}",
+                    append->offset, received_offset_);
+}
+
+Status MirrorReceiver::apply_received_records(const MirrorAppend& append) {
+  JournalRing& ring = replica_.get_ring();
+  while (true) {
+    const JournalPosition previous = ring.get_head();
+    const auto record = ring.extend_chain(received_offset_);
+    if (!record && record.error() == ChainEnd::kIncomplete) return {};
+    if (!record) {
+      return make_error(ErrorCode::kCorruption, "mirrored record {} has a wrong checksum or link",
+                        previous.lsn + 1);
+    }
+    if (Status status = replayer_.replay_record(*record); !status) {
+      replica_.is_indexed = false;
+      ring.truncate_suffix(previous);
+      // No reply depends on such a record, and it must not stop the replay of a takeover.
+      if (record->header.epoch == start_.epoch() && record->end > append.committed) {
+        ring.erase_next_header();
+      }
+      return status;
+    }
+  }
+}
+
 Status MirrorReceiver::handle_append(FrameType type, ByteSpan body) {
   JournalRing& ring = replica_.get_ring();
   const auto append = consume_struct<MirrorAppend>(body);
-  if (type != FrameType::kMirrorAppend || !append || append->offset != received_offset_ ||
-      !replica_.state.release_checkpoint(append->checkpoint) ||
-      !ring.store_bytes(append->offset, body)) {
-    return make_error(ErrorCode::kProtocolError, "malformed mirror append at offset {}",
-                      received_offset_);
+  if (Status status = check_append(type, append); !status) return status;
+  if (!replica_.state.release_checkpoint(append->checkpoint)) {
+    return make_error(ErrorCode::kProtocolError, "mirrored checkpoint LSN {} ends no generation",
+                      append->checkpoint.lsn);
+  }
+  if (!ring.store_bytes(append->offset, body)) {
+    return make_error(ErrorCode::kProtocolError,
+                      "mirror append of {} bytes at offset {} passes the ring's limit {}",
+                      body.size(), append->offset, ring.get_offset_limit());
   }
   replica_.committed = std::max(replica_.committed, ring.get_tail());
   received_offset_ += body.size();
-
-  auto record = ring.extend_chain(received_offset_);
-  for (; record; record = ring.extend_chain(received_offset_)) {
-    // The result belongs to the record's request. The duplicate table keeps it.
-    std::ignore = replica_.state.apply_record(*record);
-  }
-  if (record.error() == ChainEnd::kInvalid) {
-    return make_error(ErrorCode::kCorruption, "mirrored record {} is corrupt",
-                      ring.get_head().lsn + 1);
-  }
+  if (Status status = apply_received_records(*append); !status) return status;
 
   if (append->committed > replica_.committed && ring.contains(append->committed)) {
     replica_.committed = append->committed;

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "ha/mirror/mirror_protocol.h"
 #include "ha/replica.h"
+#include "pool/state/record_replayer.h"
 #include "protocol/connection.h"
 #include "protocol/pair.pb.h"
 
@@ -28,15 +30,18 @@ class MirrorReceiver {
   void handle_frame(FrameType type, ByteSpan body);
   Status handle_start(FrameType type, ByteSpan body);
   Status handle_append(FrameType type, ByteSpan body);
+  Status check_append(FrameType type, const std::optional<MirrorAppend>& append) const;
+  Status apply_received_records(const MirrorAppend& append);
   void send_acknowledgement();
 
   Clock& clock_;
   Replica& replica_;
+  RecordReplayer replayer_;
   std::unique_ptr<Connection> connection_;
   Callback<> on_change_;
   std::unique_ptr<Timer> acknowledgement_timer_;
   proto::MirrorStart start_;
-  bool has_start_ = false;
+  bool has_start_ = false;  // start_ has arrived, with all of its metadata.
   bool is_closed_ = false;
   uint64_t received_offset_ = 0;
   uint64_t acknowledged_offset_ = 0;

@@ -13,7 +13,8 @@ constexpr size_t kMaxQueuedBytes = 256 * kKiB;
 }  // namespace
 
 MirrorSender::MirrorSender(const JournalRing& ring, std::unique_ptr<Connection> connection,
-                           const proto::MirrorStart& start, Callback<> on_change)
+                           proto::MirrorStart start, ByteSpan checkpoint_metadata,
+                           Callback<> on_change)
     : ring_(ring),
       connection_(std::move(connection)),
       on_change_(std::move(on_change)),
@@ -25,7 +26,13 @@ MirrorSender::MirrorSender(const JournalRing& ring, std::unique_ptr<Connection> 
       .on_close = [this](const Error& error) { fail(error); },
       .on_drain = [this] { send_backlog(); },
   });
+  start.set_remaining_metadata_size(checkpoint_metadata.size());
   connection_->send_message(FrameType::kMirrorStart, start);
+  while (!checkpoint_metadata.empty()) {
+    const size_t size = std::min(checkpoint_metadata.size(), kMaxAppendSize);
+    connection_->send_frame(FrameType::kMirrorMetadata, {checkpoint_metadata.first(size)});
+    checkpoint_metadata = checkpoint_metadata.subspan(size);
+  }
 }
 
 void MirrorSender::send_records(uint64_t check_id, const JournalPosition& committed) {

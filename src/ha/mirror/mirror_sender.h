@@ -13,7 +13,7 @@ class MirrorSender {
  public:
   // on_change is called after each acknowledgement, and once on failure.
   MirrorSender(const JournalRing& ring, std::unique_ptr<Connection> connection,
-               const proto::MirrorStart& start, Callback<> on_change);
+               proto::MirrorStart start, ByteSpan checkpoint_metadata, Callback<> on_change);
 
   // Sends the records up to the ring's head, and the ownership check if check_id is new.
   void send_records(uint64_t check_id, const JournalPosition& committed);

@@ -28,6 +28,7 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
       ring_(node.replica.get_ring()),
       mailbox_(mailbox),
       callbacks_(std::move(callbacks)),
+      feature_level_(get_feature_level(mailbox.get_record())),
       disk_log_(node.runtime, ring_, mailbox.get_reservation(),
                 node.logger.make_event_logger("disk"),
                 [this] {
@@ -77,6 +78,31 @@ Task<> Replicator::commit_checkpoint(JournalPosition position, std::string store
   is_checkpoint_waiting_ = false;
 }
 
+std::string Replicator::get_mirror_obstacle() const {
+  if (is_in_sync()) return "";
+  const std::optional<proto::PeerStatus>& partner = node_.partner.get_status();
+  if (!partner || node_.partner.get_alert()) {
+    return fmt::format("{} or the pair link is down", node_.get_partner_name());
+  }
+  if (const Status status = check_partner_feature_level(*partner); !status) {
+    return status.error().message;
+  }
+  if (!partner->has_mailbox()) {
+    return fmt::format("{} cannot read the mailbox", node_.get_partner_name());
+  }
+  return last_mirror_failure_.empty() ? "a resync is running"
+                                      : "a resync is running after: " + last_mirror_failure_;
+}
+
+Status Replicator::check_partner_feature_level(const proto::PeerStatus& partner) const {
+  const FeatureLevel required_level = get_required_mirror_level(feature_level_);
+  if (get_feature_level(partner) >= required_level) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{0} runs an older release, which supports feature level {1}, but the mirror "
+                    "needs level {2}; upgrade and restart {0}",
+                    node_.get_partner_name(), get_feature_level(partner), required_level);
+}
+
 void Replicator::drop_mirror(std::string_view reason) {
   if (mirror_) mirror_->fail({.code = ErrorCode::kUnavailable, .message = std::string(reason)});
 }
@@ -99,14 +125,17 @@ Task<> Replicator::run_mirror_states() {
 Task<> Replicator::resynchronize_mirror() {
   co_await condition_.wait_until([this] {
     const auto* partner = node_.partner.find_standby_status(mailbox_.get_record().epoch());
-    return partner != nullptr && partner->has_mailbox();
+    return partner != nullptr && partner->has_mailbox() && check_partner_feature_level(*partner);
   });
   record_probe("resync.started");
   update_record([this](proto::MailboxRecord& record) {
     record.set_mirror_state(proto::MIRROR_STATE_RESYNCING);
     record.set_partner_journal_id(generate_journal_id(node_.runtime));
+    record.set_feature_level(
+        std::min(get_feature_level(*node_.partner.get_status()), kSupportedFeatureLevel));
   });
   co_await mailbox_.wait_until_durable();
+  feature_level_ = get_feature_level(mailbox_.get_record());
 
   connect_mirror(/*is_continuation=*/false);
   co_await condition_.wait_until([this] { return !is_mirror_working() || mirror_->is_accepted(); });
@@ -132,6 +161,7 @@ Task<> Replicator::resynchronize_mirror() {
   if (!is_mirror_working()) co_return;
 
   record_probe("resync.finished");
+  last_mirror_failure_.clear();
   node_.logger.make_event_logger("mirror").log_info("the mirror on {} is in sync",
                                                     node_.get_partner_name());
   disk_log_.stop();
@@ -141,8 +171,11 @@ Task<> Replicator::resynchronize_mirror() {
 Task<> Replicator::mark_mirror_stale() {
   record_probe("mirror.lost");
   const Error failure = mirror_->get_failure().value_or(Error());
-  node_.logger.make_event_logger("mirror").log_warning("lost the mirror on {}: {}",
-                                                       node_.get_partner_name(), failure.message);
+  // A resync that keeps failing for one reason is reported once.
+  if (std::exchange(last_mirror_failure_, failure.message) != failure.message) {
+    node_.logger.make_event_logger("mirror").log_warning("lost the mirror on {}: {}",
+                                                         node_.get_partner_name(), failure.message);
+  }
   // If this controller can send but not receive, writing stale would only prevent the takeover.
   if (failure.code == ErrorCode::kTimeout) co_await mailbox_.wait_until_majority_answers();
   const bool was_logging = disk_log_.is_running();
@@ -171,11 +204,12 @@ void Replicator::connect_mirror(bool is_continuation) {
   start.set_journal_id(mailbox_.get_record().partner_journal_id());
   start.set_is_continuation(is_continuation);
   *start.mutable_start() = encode_position(is_continuation ? ring_.get_head() : ring_.get_tail());
-  if (!is_continuation)
-    start.set_checkpoint_metadata(node_.replica.state.get_checkpoint_metadata());
+  start.set_feature_level(feature_level_);
+  const ByteSpan metadata =
+      is_continuation ? ByteSpan() : view_as_bytes(node_.replica.state.get_checkpoint_metadata());
   mirror_ =
       std::make_unique<MirrorSender>(ring_, node_.partner.connect_to_partner(Service::kMirror),
-                                     start, [this] { handle_mirror_change(); });
+                                     start, metadata, [this] { handle_mirror_change(); });
 }
 
 void Replicator::handle_mirror_change() {

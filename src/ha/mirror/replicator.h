@@ -24,12 +24,15 @@ class Replicator final : public Replication {
   [[nodiscard]] const JournalPosition& get_committed_position() const override {
     return node_.replica.committed;
   }
+  [[nodiscard]] FeatureLevel get_pool_feature_level() const override { return feature_level_; }
   uint64_t request_ownership_check() override;
   [[nodiscard]] uint64_t get_confirmed_check_id() const override;
   Task<> commit_checkpoint(JournalPosition position, std::string store_root) override;
 
   // True if in_sync has a majority and the mirror is working.
   [[nodiscard]] bool is_in_sync() const { return !disk_log_.is_running() && is_mirror_working(); }
+  // Returns why the mirror is not in sync, or an empty string if it is.
+  [[nodiscard]] std::string get_mirror_obstacle() const;
   // Treats the mirror connection as failed, if there is one.
   void drop_mirror(std::string_view reason);
   void handle_partner_change();
@@ -39,6 +42,7 @@ class Replicator final : public Replication {
   Task<> run_mirror_states();
   Task<> resynchronize_mirror();
   Task<> mark_mirror_stale();
+  [[nodiscard]] Status check_partner_feature_level(const proto::PeerStatus& partner) const;
   void connect_mirror(bool is_continuation);
   [[nodiscard]] bool is_mirror_working() const { return mirror_ && !mirror_->get_failure(); }
   void handle_mirror_change();
@@ -54,8 +58,10 @@ class Replicator final : public Replication {
   JournalRing& ring_;
   Mailbox& mailbox_;
   Callbacks callbacks_;
+  FeatureLevel feature_level_;
   DiskLogWriter disk_log_;
   std::unique_ptr<MirrorSender> mirror_;
+  std::string last_mirror_failure_;
   // True whenever a shelf majority could show in_sync.
   bool is_mirror_required_ = false;
   // While the partner catches up: the committed offset when it accepted the connection.
