@@ -12,6 +12,8 @@ constexpr std::array<char, 8> kMagic{'P', 'S', 'J', 'O', 'U', 'R', 'N', 'L'};
 constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kPrefaultStep = 4 * kMiB;
 
+uint64_t compute_check_value(Epoch epoch, Lsn lsn) { return ~(std::rotl(epoch, 32) ^ lsn); }
+
 }  // namespace
 
 Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& pool,
@@ -19,6 +21,8 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
   const std::string path = pool.get_pair().controllers[controller_index].directory + "/journal";
   const uint64_t region_size = pool.get_pair().get_journal_region_size();
   const uint32_t pool_name_crc = compute_crc32c(view_as_bytes(pool.get_pool().name));
+  const std::string& controller_name = pool.get_pair().controllers[controller_index].name;
+  const uint32_t controller_name_crc = compute_crc32c(view_as_bytes(controller_name));
   auto mapping = runtime.map_file(path, pool.pool_index * region_size, region_size);
   if (!mapping) return forward_error(mapping);
   JournalRegion region(std::move(*mapping));
@@ -53,10 +57,18 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
                       "region {} of {} belongs to another pool than {}; check the directory and "
                       "the order of pools in the cluster file",
                       pool.pool_index, path, pool.get_pool().name);
+  } else if (header.controller_name_crc != 0 && header.controller_name_crc != controller_name_crc) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is the journal of another controller than {}; check the directory in the "
+                      "cluster file, or move the file away to start with an empty journal",
+                      path, controller_name);
   } else if (header.boot_id != runtime.get_boot_id() && header.is_closed == 0) {
     record_probe("journal.distrusted_after_reboot");
     header.journal_id = generate_journal_id(runtime);
+    header.acknowledged = {};
   }
+  header.controller_name_crc = controller_name_crc;
+  region.journal_id_ = header.journal_id;
   // A crash must not leave the new boot ID beside the distrusted journal ID.
   std::atomic_signal_fence(std::memory_order_seq_cst);
   header.boot_id = runtime.get_boot_id();
@@ -65,6 +77,19 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
     return forward_error(status);
   }
   return region;
+}
+
+void JournalRegion::set_acknowledged_position(const JournalPosition& position) {
+  AcknowledgedPosition& stored = get_header().acknowledged;
+  // An idle pool must not dirty the page.
+  if (stored.epoch == position.epoch && stored.lsn == position.lsn) return;
+  stored = {position.epoch, position.lsn, compute_check_value(position.epoch, position.lsn)};
+}
+
+JournalPosition JournalRegion::get_acknowledged_position() const {
+  const AcknowledgedPosition stored = get_header().acknowledged;
+  if (stored.check_value != compute_check_value(stored.epoch, stored.lsn)) return {};
+  return {.epoch = stored.epoch, .lsn = stored.lsn};
 }
 
 void JournalRegion::prefault_ahead_of_head() {

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/uuid.h"
 #include "config/cluster_config.h"
 #include "journal/journal_ring.h"
 #include "runtime/runtime.h"
@@ -35,12 +36,25 @@ class JournalRegion {
 
   [[nodiscard]] JournalRing& get_ring() { return ring_; }
   [[nodiscard]] const JournalRing& get_ring() const { return ring_; }
-  [[nodiscard]] uint64_t get_journal_id() const { return get_header().journal_id; }
-  void set_journal_id(uint64_t journal_id) { get_header().journal_id = journal_id; }
+  [[nodiscard]] uint64_t get_journal_id() const { return journal_id_; }
+  void set_journal_id(uint64_t journal_id) { get_header().journal_id = journal_id_ = journal_id; }
+  // Nil until the controller has read the pool's mailbox.
+  [[nodiscard]] Uuid& get_pool_uuid() { return get_header().pool_uuid; }
+  // Call before a commit or a reply depends on the ring's records up to position. A scan that ends
+  // earlier has then met a damaged record, and not a torn one.
+  void set_acknowledged_position(const JournalPosition& position);
+  // Only the epoch and the LSN are set, and neither if the position is unknown.
+  [[nodiscard]] JournalPosition get_acknowledged_position() const;
   // Stored here so that a restarted controller still recognizes a shelf that was rolled back.
   [[nodiscard]] ShelfVersions& get_shelf_versions() { return get_header().shelf_versions; }
 
  private:
+  struct AcknowledgedPosition {
+    Epoch epoch;
+    Lsn lsn;
+    uint64_t check_value;  // Exposes a torn or damaged value.
+  };
+
   struct Header {
     std::array<char, 8> magic;
     uint32_t format_version;
@@ -50,8 +64,12 @@ class JournalRegion {
     uint64_t boot_id;
     uint64_t is_closed;
     ShelfVersions shelf_versions;
+    // Release 0.1.0 leaves the remaining members zero.
+    AcknowledgedPosition acknowledged;
+    Uuid pool_uuid;
+    uint64_t controller_name_crc;
   };
-  static_assert(FixedLayout<Header> && sizeof(Header) == 96);
+  static_assert(FixedLayout<Header> && sizeof(Header) == 144);
 
   explicit JournalRegion(std::unique_ptr<MappedRegion> mapping)
       : mapping_(std::move(mapping)), ring_(mapping_->get_bytes().subspan(kBlockSize)) {}
@@ -62,6 +80,7 @@ class JournalRegion {
 
   std::unique_ptr<MappedRegion> mapping_;
   JournalRing ring_;
+  uint64_t journal_id_ = 0;  // Unlike the header's, this copy is not subject to journal damage.
   std::optional<uint64_t> prefaulted_offset_;
 };
 

@@ -57,6 +57,7 @@ Status MirrorReceiver::accept() {
   if (!start_.is_continuation()) {
     record_probe("mirror.resync_accepted");
     replica_.is_indexed = false;
+    replica_.journal.set_acknowledged_position(start);
     replica_.journal.set_journal_id(start_.journal_id());
     replica_.get_ring().reset(start);
     const std::string metadata = std::move(*start_.mutable_checkpoint_metadata());
@@ -170,6 +171,7 @@ void MirrorReceiver::send_acknowledgement() {
       kMaxPolledBatchSize) {
     clock_.request_polling();
   }
+  replica_.journal.set_acknowledged_position(replica_.get_ring().get_head());
   const MirrorAck ack{.head_offset = replica_.get_ring().get_head().offset, .check_id = check_id_};
   connection_->send_frame(FrameType::kMirrorAck, {view_struct_bytes(ack)});
 }

@@ -254,6 +254,7 @@ void Replicator::advance_commit() {
     committed = flushed_positions_.front();
     flushed_positions_.pop_front();
   }
+  node_.replica.journal.set_acknowledged_position(committed);
   if (kHasTestHooks) report_committed_requests(node_, previous_offset, committed.offset);
   callbacks_.on_progress();
 }
