@@ -582,9 +582,10 @@ components:
     Volume:
       type: object
       additionalProperties: false
-      required: [name, size_bytes, used_bytes, pool, home_owner, hosts, shared, writer, limits]
+      required: [name, uuid, size_bytes, used_bytes, pool, home_owner, hosts, shared, writer, limits]
       properties:
         name: {type: string}
+        uuid: {type: string, format: uuid, description: 'Never reused, and unchanged by a move'}
         size_bytes: {type: integer, format: int64, minimum: 0}
         used_bytes: {type: integer, format: int64, minimum: 0}
         pool: {type: string}
@@ -755,10 +756,11 @@ components:
     Snapshot:
       type: object
       additionalProperties: false
-      required: [volume, name, created, size_bytes, pool]
+      required: [volume, name, uuid, created, size_bytes, pool]
       properties:
         volume: {type: string}
         name: {type: string}
+        uuid: {type: string, format: uuid}
         created: {type: string, format: date-time}
         size_bytes: {type: integer, format: int64, minimum: 0}
         pool: {type: string}

@@ -31,7 +31,8 @@ enum class ErrorCode : uint8_t {
   kCancelled = 19,
   kLimitExceeded = 20,
   kReadOnly = 21,
-  kMoved = 22,  // The volume is now in another pool. The request was not applied.
+  kMoved = 22,            // The volume is now in another pool. The request was not applied.
+  kWritesSuspended = 23,  // The session must resume its writes. The request was not applied.
 };
 
 struct Error {

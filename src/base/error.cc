@@ -50,6 +50,8 @@ std::string_view describe_error_code(ErrorCode code) {
       return "volume is read-only";
     case ErrorCode::kMoved:
       return "volume has moved to another pool";
+    case ErrorCode::kWritesSuspended:
+      return "another client has attached the volume";
   }
   return "unknown error code";
 }

@@ -3,13 +3,17 @@
 #include "journal/journal_region.h"
 #include "pool/state/pool_state.h"
 #include "protocol/mailbox.pb.h"
+#include "protocol/volume_identity.h"
 
 namespace pairstore {
 
 // One controller's copy of a pool's journal. It serves as the mirror while the partner owns the
 // pool and as the journal while this controller does, so a change of roles copies nothing.
 struct Replica {
-  explicit Replica(JournalRegion& region) : journal(region), state(journal.get_ring()) {}
+  explicit Replica(JournalRegion& region, std::optional<PoolLocator> pool = std::nullopt)
+      : journal(region),
+        state(journal.get_ring(),
+              pool ? LegacyUuidFunction(std::bind_front(derive_legacy_uuid, *pool)) : nullptr) {}
 
   [[nodiscard]] JournalRing& get_ring() const { return state.get_ring(); }
 

@@ -7,6 +7,7 @@
 #include "config/topology.h"
 #include "frontend/nvme/identifiers.h"
 #include "host/client/cluster_client.h"
+#include "protocol/volume_identity.h"
 #include "runtime/linux/socket.h"
 
 namespace pairstore {
@@ -50,7 +51,9 @@ Task<Status> print_namespace(std::shared_ptr<NvmeArguments> arguments, Runtime& 
   ClusterClient client(runtime, config, {});
   const Result<VolumeDescription> volume = co_await client.find_volume(arguments->volume_name);
   if (!volume) co_return forward_error(volume);
-  const std::string uuid = nvme::format_uuid(nvme::get_namespace_uuid(volume->pool, volume->id));
+  const std::string uuid = volume->identity.uuid().empty()
+                               ? derive_legacy_uuid(volume->pool, volume->id).to_text()
+                               : format_volume_uuid(volume->identity);
   const std::string path = "/dev/disk/by-id/nvme-uuid." + uuid;
   if (arguments->is_json) {
     print_json({{"path", path},

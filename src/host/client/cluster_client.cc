@@ -24,8 +24,8 @@ Task<> query_pool(std::unique_ptr<PoolClient> client, PoolLocator pool, std::str
   const auto contents = co_await client->query_volumes(name);
   if (contents && !contents->volumes().empty()) {
     const proto::VolumeInfo& info = contents->volumes(0);
-    search.result =
-        VolumeDescription{pool, info.id(), name, info.size_bytes(), info.is_read_only()};
+    search.result = VolumeDescription{
+        pool, info.id(), name, info.size_bytes(), info.is_read_only(), info.identity()};
   } else if (contents && !contents->moving_names().empty() && !search.result) {
     search.result =
         make_error(ErrorCode::kMoved,

@@ -17,6 +17,7 @@ struct VolumeDescription {
   std::string name;
   uint64_t size_bytes = 0;
   bool is_read_only = false;
+  proto::VolumeIdentity identity;
 };
 
 struct ClusterClientOptions {

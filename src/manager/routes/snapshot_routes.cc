@@ -4,6 +4,7 @@
 #include <set>
 
 #include "manager/routes/volume_queries.h"
+#include "protocol/volume_identity.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -16,6 +17,7 @@ Json describe_snapshot(const LocatedVolume& snapshot) {
   const absl::Time creation_time = absl::FromUnixSeconds(snapshot.info.snapshot_unix_time());
   return {{"volume", volume_name},
           {"name", name},
+          {"uuid", format_volume_uuid(snapshot.info.identity())},
           {"created", absl::FormatTime("%FT%TZ", creation_time, absl::UTCTimeZone())},
           {"size_bytes", snapshot.info.size_bytes()},
           {"pool", snapshot.pool.get_pool().name}};

@@ -1,6 +1,7 @@
 #include "config/topology.h"
 #include "manager/routes/volume_queries.h"
 #include "protocol/api/volume_locator.h"
+#include "protocol/volume_identity.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -21,6 +22,7 @@ Json describe_volume(const LocatedVolume& volume) {
     hosts.push_back({{"name", mapping.host_name()}, {"read_only", mapping.is_read_only()}});
   }
   return {{"name", volume.info.name()},
+          {"uuid", format_volume_uuid(volume.info.identity())},
           {"size_bytes", volume.info.size_bytes()},
           {"used_bytes", volume.info.used_bytes()},
           {"pool", volume.pool.get_pool().name},

@@ -213,6 +213,12 @@ void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access
   load_volume(volume_id, access);
 }
 
+void AccessControl::restore_volume(VolumeId volume_id, proto::VolumeAccess access) {
+  access.clear_writer_client_ids();
+  remove_volume(volume_id);
+  load_volume(volume_id, access);
+}
+
 void AccessControl::remove_volume(VolumeId volume_id) {
   const proto::VolumeAccess access = describe_volume(volume_id);
   for (const auto& mapping : access.mappings()) remove_mapping(volume_id, mapping.host_name());

@@ -55,6 +55,8 @@ class AccessControl {
   // Fences the registered host that holds the writer claim, if any.
   void fence_registered_writer(const std::string& volume_name);
   void import_volume(VolumeId volume_id, proto::VolumeAccess access);
+  // Undoes remove_volume(), given the result of an earlier describe_volume().
+  void restore_volume(VolumeId volume_id, proto::VolumeAccess access);
   void remove_volume(VolumeId volume_id);
 
  private:

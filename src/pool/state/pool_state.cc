@@ -125,6 +125,10 @@ Status PoolState::apply_command(const Record& record) {
     case proto::JournalCommand::kExpireClientId:
       close_session(command->expire_client_id(), /*keeps_claims=*/true);
       return {};
+    case proto::JournalCommand::kBeginLifetime:
+      ++metadata_version_;
+      catalog_.begin_lifetime(command->begin_lifetime());
+      return {};
     case proto::JournalCommand::OPERATION_NOT_SET:
       break;
   }

@@ -17,7 +17,7 @@ struct Generation {
   uint64_t begin_offset = 0;
   uint64_t allocation_bytes = 0;
   bool has_records = false;
-  // These two are set by the boundary that seals the generation.
+  // The boundary that seals the generation sets end and metadata.
   JournalPosition end;
   std::string metadata;
 };
@@ -26,7 +26,8 @@ struct Generation {
 // function of those records, so the owner and its partner each maintain an identical one.
 class PoolState {
  public:
-  explicit PoolState(JournalRing& ring) : ring_(ring) {}
+  explicit PoolState(JournalRing& ring, LegacyUuidFunction derive_legacy_uuid = nullptr)
+      : ring_(ring), catalog_(std::move(derive_legacy_uuid)) {}
   PoolState(const PoolState&) = delete;
   PoolState& operator=(const PoolState&) = delete;
   ~PoolState() = default;

@@ -1,11 +1,27 @@
 #include "pool/state/volume_catalog.h"
 
 #include <algorithm>
+#include <cstring>
 
+#include "protocol/principal.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
 namespace {
+
+// Exceeds the number of IDs that the records after one checkpoint issue: 256 times kMaxVolumeCount.
+constexpr uint64_t kSkippedIdsPerDataLoss = 1U << 22U;
+// NVMe reserves the namespace ID above it, and a move adds hidden volumes after its check.
+constexpr uint64_t kMaxVolumeId = UINT32_MAX - (2 * kMaxVolumeCount);
+
+std::array<uint64_t, 2> derive_words(const proto::PoolLifetime& lifetime, std::string_view label,
+                                     uint64_t number) {
+  const Bytes digest =
+      compute_hmac_sha256(lifetime.seed(), view_as_bytes(fmt::format("{} {}", label, number)));
+  std::array<uint64_t, 2> words{};
+  std::memcpy(words.data(), digest.data(), sizeof(words));
+  return words;
+}
 
 Status check_writable(const std::string& name) {
   if (!is_snapshot_name(name)) return {};
@@ -13,7 +29,11 @@ Status check_writable(const std::string& name) {
                     "{} is a snapshot, which is read-only; clone it to change it", name);
 }
 
-Status check_count_limit(size_t volume_count) {
+Status check_count_limit(size_t volume_count, VolumeId last_volume_id) {
+  if (last_volume_id >= kMaxVolumeId) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the pool has issued all {} volume IDs; use another pool", kMaxVolumeId);
+  }
   if (volume_count <= kMaxVolumeCount) return {};
   return make_error(ErrorCode::kLimitExceeded,
                     "the pool has its limit of {} volumes and snapshots; delete some",
@@ -22,8 +42,17 @@ Status check_count_limit(size_t volume_count) {
 
 }  // namespace
 
+proto::VolumeIdentity get_identity(const Volume& volume) {
+  proto::VolumeIdentity identity;
+  identity.set_uuid(volume.uuid());
+  identity.set_content_id(volume.content_id());
+  return identity;
+}
+
 void VolumeCatalog::load(const proto::PoolMetadata& metadata) {
-  *this = {};
+  *this = VolumeCatalog(derive_legacy_uuid_);
+  lifetime_ = metadata.lifetime();
+  content_id_count_ = metadata.content_id_count();
   last_volume_id_ = metadata.last_volume_id();
   generation_ = metadata.catalog_generation();
   for (const Volume& volume : metadata.volumes()) insert_volume(volume);
@@ -31,10 +60,24 @@ void VolumeCatalog::load(const proto::PoolMetadata& metadata) {
 }
 
 void VolumeCatalog::save(proto::PoolMetadata& metadata) const {
+  if (has_lifetime()) *metadata.mutable_lifetime() = lifetime_;
+  metadata.set_content_id_count(content_id_count_);
   metadata.set_last_volume_id(last_volume_id_);
   metadata.set_catalog_generation(generation_);
   for (const auto& [name, volume] : volumes_) *metadata.add_volumes() = volume;
   for (const auto& [id, volume] : hidden_volumes_) *metadata.add_hidden_volumes() = volume;
+}
+
+void VolumeCatalog::begin_lifetime(const proto::PoolLifetime& lifetime) {
+  // It exceeds 1 if the record of an earlier lifetime was lost too.
+  const uint64_t loss_count = lifetime.data_generation() - lifetime_.data_generation();
+  lifetime_ = lifetime;
+  if (loss_count == 0) return;
+  last_volume_id_ = static_cast<VolumeId>(
+      std::min(last_volume_id_ + (loss_count * kSkippedIdsPerDataLoss), kMaxVolumeId));
+  for (auto& [name, volume] : volumes_) {
+    if (!is_snapshot_name(name)) replace_content_id(volume);
+  }
 }
 
 std::vector<std::reference_wrapper<const Volume>> VolumeCatalog::select_volumes(
@@ -185,17 +228,18 @@ VolumeCatalog::Operations VolumeCatalog::restore_snapshot(
     // The snapshot can be of an earlier volume with the same name.
     target->set_lineage_id(snapshot->lineage_id());
     target->set_size_bytes(std::max(target->size_bytes(), snapshot->size_bytes()));
+    if (has_lifetime()) replace_content_id(*target);
     operations.push_back({.target_id = target->id(), .source_id = snapshot->id()});
   }
   return operations;
 }
 
 Status VolumeCatalog::check_volume_count(size_t new_volume_count) const {
-  return check_count_limit(volumes_by_id_.size() + new_volume_count);
+  return check_count_limit(volumes_by_id_.size() + new_volume_count, last_volume_id_);
 }
 
 Status VolumeCatalog::check_hidden_volume_count(size_t new_volume_count) const {
-  return check_count_limit(hidden_volumes_.size() + new_volume_count);
+  return check_count_limit(hidden_volumes_.size() + new_volume_count, last_volume_id_);
 }
 
 VolumeOperation VolumeCatalog::add_hidden_volume(VolumeId source_id, uint64_t size_bytes) {
@@ -210,6 +254,7 @@ void VolumeCatalog::publish_hidden_volume(VolumeId volume_id, Volume attributes)
   attributes.set_id(volume_id);
   attributes.set_size_bytes(hidden.mapped().size_bytes());
   attributes.set_lineage_id(hidden.mapped().lineage_id());
+  if (attributes.uuid().empty()) attributes.set_uuid(hidden.mapped().uuid());
   insert_volume(attributes);
 }
 
@@ -282,8 +327,19 @@ Volume& VolumeCatalog::add_volume(const std::string& name, const Volume& source)
 Volume& VolumeCatalog::insert_volume(const Volume& volume) {
   Volume& entry = volume.name().empty() ? hidden_volumes_[volume.id()] : volumes_[volume.name()];
   entry = volume;
+  if (entry.uuid().empty()) entry.set_uuid(derive_uuid(entry.id()).to_bytes());
   volumes_by_id_[entry.id()] = &entry;
   return entry;
+}
+
+Uuid VolumeCatalog::derive_uuid(VolumeId volume_id) const {
+  if (!has_lifetime() && derive_legacy_uuid_) return derive_legacy_uuid_(volume_id);
+  const auto [first_word, second_word] = derive_words(lifetime_, "uuid", volume_id);
+  return Uuid::from_random(first_word, second_word);
+}
+
+void VolumeCatalog::replace_content_id(Volume& volume) {
+  volume.set_content_id(derive_words(lifetime_, "content", ++content_id_count_).front());
 }
 
 }  // namespace pairstore

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "base/uuid.h"
 #include "protocol/pool_state.pb.h"
 #include "store/store.h"
 
@@ -15,6 +16,11 @@ inline constexpr size_t kMaxVolumeCount = 16384;  // Per pool, with snapshots.
 using Volume = proto::PoolMetadata::Volume;
 using VolumeIdList = google::protobuf::RepeatedField<VolumeId>;
 
+// Returns the UUID of a volume that release 0.1.0 has created.
+using LegacyUuidFunction = std::function<Uuid(VolumeId)>;
+
+proto::VolumeIdentity get_identity(const Volume& volume);
+
 // The names and sizes of a pool's volumes. A snapshot is a read-only volume named VOLUME@SNAPSHOT.
 // Volumes, snapshots and clones do not depend on each other, and can be deleted in any order.
 //
@@ -23,8 +29,20 @@ class VolumeCatalog {
  public:
   using Operations = Result<std::vector<VolumeOperation>>;
 
+  explicit VolumeCatalog(LegacyUuidFunction derive_legacy_uuid = nullptr)
+      : derive_legacy_uuid_(std::move(derive_legacy_uuid)) {}
+
   void load(const proto::PoolMetadata& metadata);
   void save(proto::PoolMetadata& metadata) const;
+
+  // False while the records of release 0.1.0 are replayed. See proto::PoolLifetime.
+  [[nodiscard]] bool has_lifetime() const { return !lifetime_.seed().empty(); }
+  [[nodiscard]] bool is_in_lifetime(uint64_t data_generation) const {
+    return has_lifetime() && lifetime_.data_generation() == data_generation;
+  }
+  // After a data loss, skips the IDs that the lost records may have issued, and gives every volume
+  // a new content ID.
+  void begin_lifetime(const proto::PoolLifetime& lifetime);
 
   [[nodiscard]] const std::map<std::string, Volume>& get_volumes() const { return volumes_; }
   // See Query.volume_name.
@@ -36,7 +54,7 @@ class VolumeCatalog {
   void advance_generation() { ++generation_; }
   // An unknown volume has the default limits.
   [[nodiscard]] const proto::VolumeLimits& get_limits(VolumeId volume_id) const;
-  // These two return null for an unknown volume.
+  // The find functions return null for an unknown volume.
   [[nodiscard]] const Volume* find_by_id(VolumeId volume_id) const;
   [[nodiscard]] const Volume* find_by_name(const std::string& name) const;
   // These return the volume if the range is a valid host request for it.
@@ -59,8 +77,11 @@ class VolumeCatalog {
   [[nodiscard]] Status check_hidden_volume_count(size_t new_volume_count) const;
   // The new volume is a clone of source_id, or empty if that is 0.
   VolumeOperation add_hidden_volume(VolumeId source_id, uint64_t size_bytes);
-  // Takes everything from attributes except the ID, the size and the lineage. Requires a free name.
+  // Takes everything from attributes except the ID, the size, the lineage and an absent UUID.
+  // Requires a free name.
   void publish_hidden_volume(VolumeId volume_id, Volume attributes);
+  // Undoes remove_volume() in the catalog. Requires a free name.
+  void restore_volume(const Volume& volume) { insert_volume(volume); }
   VolumeOperation remove_volume(VolumeId volume_id);
   // No volume with a reserved name can be created.
   void set_name_reserved(const std::string& name, bool is_reserved);
@@ -78,7 +99,12 @@ class VolumeCatalog {
   // Adds a volume with a new ID and the size and lineage of source.
   Volume& add_volume(const std::string& name, const Volume& source);
   Volume& insert_volume(const Volume& volume);
+  [[nodiscard]] Uuid derive_uuid(VolumeId volume_id) const;
+  void replace_content_id(Volume& volume);
 
+  LegacyUuidFunction derive_legacy_uuid_;
+  proto::PoolLifetime lifetime_;
+  uint64_t content_id_count_ = 0;
   std::map<std::string, Volume> volumes_;
   std::map<VolumeId, Volume> hidden_volumes_;
   absl::flat_hash_set<std::string> reserved_names_;
