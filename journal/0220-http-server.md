@@ -14,7 +14,8 @@ credential and is part of every controller.
 | libmicrohttpd | Event-driven and bounded, but brings a second TLS library. Not built. |
 | Boost.Beast's parser on the project's event loop | Chosen. It is header-only, and reuses the listeners and TLS of the other protocols. |
 
-Only a complete request reaches a thread. cpp-httplib remains as the client.
+Only a complete request reaches a thread. cpp-httplib remained as the client at first. That made two HTTP
+libraries, and its errors were one word, such as "Connection", so the client now uses Beast too.
 
 ## Result
 

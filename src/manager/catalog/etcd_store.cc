@@ -1,10 +1,13 @@
 #include <absl/strings/escaping.h>
 
+#include <atomic>
+#include <mutex>
+#include <thread>
+
 #include "config/tls_config.h"
 #include "manager/catalog/key_value_store.h"
 #include "protocol/api/http_client.h"
 #include "protocol/api/messages.h"
-#include "runtime/tls/tls_contexts.h"
 
 namespace pairstore {
 namespace {
@@ -131,35 +134,30 @@ class EtcdStore final : public KeyValueStore {
   }
 
   Result<TransactionReply> send_to_member(size_t index, const std::string& body) {
-    Result<std::unique_ptr<httplib::Client>> client = acquire_client(index);
+    Result<std::unique_ptr<HttpClient>> client = acquire_client(index);
     if (!client) return forward_error(client);
-    const httplib::Result result = (*client)->Post("/v3/kv/txn", body, kJsonContentType);
+    const auto result = (*client)->send_request({.method = "POST",
+                                                 .target = "/v3/kv/txn",
+                                                 .headers = {{"Content-Type", kJsonContentType}},
+                                                 .body = body});
     if (const std::scoped_lock lock(mutex_); result) {
       idle_clients_[index].push_back(std::move(*client));
     } else {
       idle_clients_[index].clear();
-      return make_error(ErrorCode::kUnavailable, "{}", describe_http_error(result.error()));
+      return forward_error(result);
     }
     if (result->status == 200) return parse_reply(result->body);
     return make_error(ErrorCode::kUnavailable, "HTTP status {}: {:.200}", result->status,
                       result->body);
   }
 
-  Result<std::unique_ptr<httplib::Client>> acquire_client(size_t index) {
-    std::unique_ptr<httplib::Client> client;
+  Result<std::unique_ptr<HttpClient>> acquire_client(size_t index) {
     if (const std::scoped_lock lock(mutex_); !idle_clients_[index].empty()) {
-      client = std::move(idle_clients_[index].back());
+      std::unique_ptr<HttpClient> client = std::move(idle_clients_[index].back());
       idle_clients_[index].pop_back();
       return client;
     }
-    client = create_http_client(members_[index].address, kMemberTimeout);
-    client->set_keep_alive(true);
-    if (SSL_CTX* context = client->ssl_context()) {
-      if (auto status = present_certificate(*context, identity_); !status) {
-        return forward_error(status);
-      }
-    }
-    return client;
+    return HttpClient::connect(members_[index].address, kMemberTimeout, &identity_);
   }
 
   std::vector<EtcdMemberConfig> members_;
@@ -167,7 +165,7 @@ class EtcdStore final : public KeyValueStore {
   std::atomic<size_t> preferred_index_ = 0;
   std::mutex mutex_;
   // By member. There is at most one for each calling thread.
-  std::vector<std::vector<std::unique_ptr<httplib::Client>>> idle_clients_;
+  std::vector<std::vector<std::unique_ptr<HttpClient>>> idle_clients_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "config/tls_config.h"
 #include "config/units.h"
+#include "protocol/api/credentials.h"
 #include "protocol/api/http_client.h"
 
 namespace pairstore {
@@ -13,21 +14,19 @@ constexpr Duration kMaxResponseMargin = std::chrono::seconds(15);
 
 Result<ApiResponse> send_to_manager(const ClusterConfig& config, const ManagerConfig& manager,
                                     const ApiRequest& request, Duration timeout) {
-  httplib::Request message;
-  message.method = request.method;
-  message.path = request.path;
-  message.set_header("Authorization", "Bearer " + derive_token(config.principal, config.secret));
-  message.set_header(kTimeoutHeader, format_duration(request.timeout));
+  HttpClient::Request message{.method = request.method, .target = request.path};
+  message.headers["Authorization"] = "Bearer " + derive_token(config.principal, config.secret);
+  message.headers[kTimeoutHeader] = format_duration(request.timeout);
   if (request.method != "GET") {
-    message.set_header(kRequestIdHeader, request.id);
-    message.set_header("Content-Type", kJsonContentType);
+    message.headers[kRequestIdHeader] = request.id;
+    message.headers["Content-Type"] = kJsonContentType;
     message.body = format_json(request.body);
   }
   const Address address = add_tls_options(config, manager.name, manager.address);
-  httplib::Result result = create_http_client(address, timeout)->send(message);
+  auto result = send_http_request(address, timeout, std::move(message));
   if (result) return ApiResponse{.status = result->status, .body = std::move(result->body)};
   return make_error(ErrorCode::kUnavailable, "{} at {}: {}", manager.name,
-                    manager.address.to_string(), describe_http_error(result.error()));
+                    manager.address.to_string(), result.error().message);
 }
 
 }  // namespace

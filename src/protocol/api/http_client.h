@@ -1,19 +1,42 @@
-// Creates every HTTP client, including those for etcd.
+// The HTTP client, for the managers' API and for etcd.
 #pragma once
 
-#include <httplib.h>
-
+#include <map>
 #include <memory>
+#include <string>
 
-#include "protocol/api/credentials.h"
+#include "base/error.h"
+#include "base/types.h"
+#include "runtime/network.h"
 
 namespace pairstore {
 
-inline constexpr Duration kHttpConnectTimeout = std::chrono::seconds(2);
+// One blocking HTTP/1.1 connection, which carries any number of requests in turn. After an error
+// it must be destroyed. Not thread-safe.
+class HttpClient {
+ public:
+  struct Request {
+    std::string method = "GET";
+    std::string target;  // The percent-encoded path and query.
+    std::map<std::string, std::string> headers;
+    std::string body;
+  };
+  struct Response {
+    int status = 0;
+    std::string body;
+  };
 
-// Uses HTTPS if address has TlsOptions.
-std::unique_ptr<httplib::Client> create_http_client(const Address& address, Duration timeout);
+  // Uses HTTPS if address has TlsOptions, and then presents the certificate of identity, if any.
+  static Result<std::unique_ptr<HttpClient>> connect(const Address& address, Duration timeout,
+                                                     const TlsOptions* identity = nullptr);
+  virtual ~HttpClient() = default;
 
-std::string describe_http_error(httplib::Error error);
+  // Fails unless the whole response arrives within the timeout that connect() was given.
+  virtual Result<Response> send_request(Request request) = 0;
+};
+
+// Sends request on a connection of its own.
+Result<HttpClient::Response> send_http_request(const Address& address, Duration timeout,
+                                               HttpClient::Request request);
 
 }  // namespace pairstore

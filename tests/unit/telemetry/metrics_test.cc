@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "protocol/api/http_client.h"
 #include "protocol/latency_buckets.h"
 #include "telemetry/metrics/metrics_server.h"
@@ -35,9 +37,8 @@ class MetricsServerTest : public testing::Test {
     }
   }
 
-  httplib::Response fetch_path(const std::string& path) const {
-    httplib::Result result = create_http_client(address_, 60s)->Get(path);
-    return result ? *result : httplib::Response();
+  HttpClient::Response fetch_path(const std::string& path) const {
+    return send_http_request(address_, 60s, {.target = path}).value_or(HttpClient::Response());
   }
 
   std::unique_ptr<UringRuntime> runtime_ = UringRuntime::create().value();
