@@ -12,6 +12,8 @@ struct DaemonOptions {
   std::string pid_file;
   // For a watchdog: a service manager restarts the controller whenever it exits.
   bool is_controller_supervised = false;
+  // The node obeys the fault markers in its directory. Only `pairstore dev` sets this.
+  bool allows_fault_injection = false;
 };
 
 }  // namespace pairstore

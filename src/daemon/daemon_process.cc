@@ -109,7 +109,7 @@ std::unique_ptr<MetricsServer> DaemonProcess::serve_metrics(const Hooks& hooks) 
 }
 
 FaultMarkers DaemonProcess::load_markers(const std::string& node_directory) const {
-  if (node_directory.empty()) return {};
+  if (!options_.allows_fault_injection || node_directory.empty()) return {};
   const auto markers = read_fault_markers(node_directory);
   if (!markers) {
     logger_.log_error("ignoring the fault markers: {}", markers.error().message);

@@ -12,6 +12,10 @@ void add_daemon_command(Command& root, const std::string& name, const std::strin
   auto options = std::make_shared<DaemonOptions>();
   command.add_option("NODE", options->node_name, "Node name").set_required();
   command.add_option("--pid-file", options->pid_file, "Write the process ID here once listening");
+  if (run_daemon == run_controller || run_daemon == run_shelf) {
+    command.add_flag("--allow-fault-injection", options->allows_fault_injection,
+                     "Obey the fault markers of `pairstore dev`");
+  }
   if (run_daemon == run_watchdog) {
     command.add_flag("--no-restart", options->is_controller_supervised,
                      "Kill a hung controller, but leave its restart to a service manager");

@@ -181,6 +181,9 @@ Result<NodeProcesses::StartedNode> NodeProcesses::spawn_node(const ClusterNode& 
     command.arguments.emplace_back(kPidFileOption);
     command.arguments.push_back(pid_file.lexically_relative(cluster_directory_));
   }
+  if (node.role == kControllerRole || node.role == kShelfRole) {
+    command.arguments.emplace_back("--allow-fault-injection");
+  }
   if (!command.log_file.is_open()) return make_errno_error("open", log_file.string());
   const off_t log_offset = lseek(command.log_file.get(), 0, SEEK_END);
   Result<ProcessHandle> process = ProcessHandle::spawn_detached(std::move(command));
