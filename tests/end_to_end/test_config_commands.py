@@ -1,5 +1,8 @@
 """Generating and validating the cluster file of a deployment."""
 
+import re
+import tomllib
+
 import pytest
 
 from harness.cluster import Cluster
@@ -66,3 +69,25 @@ def test_generated_cluster_serves_volumes(tmp_path):
         cluster.run_dev("up")
         cluster.create_volume("records")
         assert cluster.run_json("volume", "show", "records")["pool"] == "pair0-a-pool0"
+
+
+def read_nvme_hosts(cluster):
+    pairs = tomllib.loads(cluster.config_path.read_text())["pairs"]
+    return [controller["nvme_address"].rpartition(":")[0] for pair in pairs
+            for controller in pair["controllers"] if "nvme_address" in controller]
+
+
+def test_generated_cluster_has_no_unencrypted_listener_off_loopback(generated):
+    assert read_nvme_hosts(generated) == []
+    metrics_hosts = re.findall(r'metrics_address = "(.*):', generated.config_path.read_text())
+    assert set(metrics_hosts) == {"127.0.0.1"}
+
+
+def test_nvme_listens_only_on_the_named_addresses(tmp_path):
+    cluster = Cluster(tmp_path / "etc")
+    command = ["config", "generate", cluster.directory, "--pair", PAIR, *MANAGERS,
+               "--nvme", "198.51.100.1,198.51.100.2"]
+    result = cluster.run(*command, "--nvme", "198.51.100.3,198.51.100.4", expected_status=1)
+    assert "once for each pair" in result.stderr
+    cluster.run(*command)
+    assert read_nvme_hosts(cluster) == ["198.51.100.1", "198.51.100.2"]

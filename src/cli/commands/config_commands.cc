@@ -21,6 +21,7 @@ struct GenerateArguments {
   std::string directory;
   std::string data_directory = "/var/lib/pairstore";
   std::vector<PairMachines> pairs;
+  std::vector<std::array<std::string, kControllerCount>> nvme_hosts;
   std::vector<std::string> managers;
   bool allows_shared_machines = false;
 };
@@ -34,19 +35,28 @@ Status append_machines(const std::string& text, std::vector<std::string>& hosts)
   return {};
 }
 
-Status parse_pair_machines(const std::string& text, std::vector<PairMachines>& pairs) {
+// expected_hosts describes the kCount hosts that text must name.
+template <size_t kCount>
+Status append_pair_hosts(const std::string& text, std::string_view expected_hosts,
+                         std::vector<std::array<std::string, kCount>>& pairs) {
   std::vector<std::string> hosts;
   if (Status parsed = append_machines(text, hosts); !parsed) return parsed;
-  if (hosts.size() != kControllerCount + kShelfCount) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "'{}' names {} machines; give those of 2 controllers and 3 shelves", text,
-                      hosts.size());
+  if (hosts.size() != kCount) {
+    return make_error(ErrorCode::kInvalidArgument, "'{}' names {} machines; give those of {}", text,
+                      hosts.size(), expected_hosts);
   }
   std::ranges::copy(hosts, pairs.emplace_back().begin());
   return {};
 }
 
 Status generate_config(const GenerateArguments& arguments, GeneratorOptions options) {
+  if (!arguments.nvme_hosts.empty() && arguments.nvme_hosts.size() != arguments.pairs.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--nvme is given {} times and --pair {} times; give --nvme once for each "
+                      "pair, in the same order",
+                      arguments.nvme_hosts.size(), arguments.pairs.size());
+  }
+  options.nvme_hosts = arguments.nvme_hosts;
   options.pair_count = arguments.pairs.size();
   options.pair_machines = arguments.pairs;
   options.manager_machines = arguments.managers;
@@ -72,7 +82,7 @@ void add_generate_command(Command& parent) {
       .add_repeated_option(
           "--pair", "A,B,SHELF0,SHELF1,SHELF2",
           [arguments](const std::string& text) {
-            return parse_pair_machines(text, arguments->pairs);
+            return append_pair_hosts(text, "2 controllers and 3 shelves", arguments->pairs);
           },
           "Machines of a pair's controllers and shelves; repeatable")
       .set_required();
@@ -84,6 +94,12 @@ void add_generate_command(Command& parent) {
           },
           "Machine of a manager and an etcd member; give 3 or 5")
       .set_required();
+  command.add_repeated_option(
+      "--nvme", "A,B",
+      [arguments](const std::string& text) {
+        return append_pair_hosts(text, "2 controllers", arguments->nvme_hosts);
+      },
+      "Serve unencrypted NVMe/TCP on these addresses of a pair's controllers; once per --pair");
   command.add_option("--data-directory", arguments->data_directory, "Holds each node's directory");
   command.add_flag("--allow-shared-machines", arguments->allows_shared_machines,
                    kSharedMachinesHelp);

@@ -32,6 +32,9 @@ PairConfig create_pair(const std::filesystem::path& directory, size_t pair_index
     const std::string name = pair.name + (index == 0 ? "-a" : "-b");
     pair.controllers[index] = {
         .name = name, .address = get_address(index), .directory = directory / name};
+    if (!options.nvme_hosts.empty()) {
+      pair.controllers[index].nvme_address.host = options.nvme_hosts[pair_index][index];
+    }
     for (size_t number = 0; number < options.pools_per_controller.value_or(1); ++number) {
       PoolConfig pool{.name = fmt::format("{}-pool{}", name, number),
                       .home_owner_index = index,
@@ -50,6 +53,13 @@ PairConfig create_pair(const std::filesystem::path& directory, size_t pair_index
   return pair;
 }
 
+// NVMe/TCP is not encrypted, so it leaves loopback only on a host that the operator has named.
+Address choose_nvme_address(const ControllerConfig& controller, uint16_t port) {
+  if (!controller.nvme_address.host.empty()) return {controller.nvme_address.host, port};
+  if (is_loopback_host(controller.address.host)) return {controller.address.host, port};
+  return {};
+}
+
 Status assign_ports(ClusterConfig& config, uint64_t base_port) {
   std::map<std::string, uint64_t> port_counts;  // By host.
   const auto allocate_ports = [&](const auto& node, size_t port_count) {
@@ -64,7 +74,10 @@ Status assign_ports(ClusterConfig& config, uint64_t base_port) {
       controller.link_address = allocate_ports(controller, pool_count);
     }
     for (ShelfConfig& shelf : pair.shelves) shelf.address = allocate_ports(shelf, pool_count);
-    for (auto& node : pair.controllers) node.nvme_address = allocate_ports(node, pool_count);
+    for (ControllerConfig& controller : pair.controllers) {
+      controller.nvme_address =
+          choose_nvme_address(controller, allocate_ports(controller, pool_count).port);
+    }
     for (ControllerConfig& controller : pair.controllers) {
       controller.metrics_address = Address{kLoopbackHost, allocate_ports(controller, 1).port};
       controller.watchdog_metrics_address =

@@ -26,6 +26,8 @@ struct GeneratorOptions {
   std::vector<std::string> assignments;  // Each is "KEY=VALUE".
   // The rest places a new cluster on other machines. By default every node is on loopback.
   std::vector<PairMachines> pair_machines;
+  // Empty, or by pair: the hosts on which its controllers serve NVMe/TCP, which is not encrypted.
+  std::vector<std::array<std::string, kControllerCount>> nvme_hosts;
   std::vector<std::string> manager_machines{"127.0.0.1"};
   std::filesystem::path data_directory;  // Relative to the cluster's directory.
 };
