@@ -1,5 +1,7 @@
 #include "controller/admin_service.h"
 
+#include "config/settings_table.h"
+
 namespace pairstore {
 namespace {
 
@@ -17,7 +19,29 @@ Status execute_disk_request(const Coordinator& coordinator, const proto::AdminRe
                               saturate_index(request.fail_disk().slot_index())});
 }
 
+proto::ControllerConfiguration describe_configuration(const PoolLocator& pool) {
+  proto::ControllerConfiguration configuration;
+  configuration.set_capacity_bytes(pool.get_pool().capacity_bytes);
+  configuration.set_data_disks_per_shelf(pool.get_pool().data_disks_per_shelf);
+  configuration.set_data_disk_size_bytes(pool.get_pool().data_disk_size_bytes);
+  const std::vector<FormattedSetting> defaults = format_settings({});
+  const std::vector<FormattedSetting> settings = format_settings(pool.get_settings());
+  for (size_t index = 0; index < settings.size(); ++index) {
+    if (settings[index].toml_value == defaults[index].toml_value) continue;
+    configuration.add_setting_assignments(settings[index].key + "=" + settings[index].toml_value);
+  }
+  return configuration;
+}
+
 }  // namespace
+
+AdminService::AdminService(Coordinator& coordinator, const LoadMeter& load, const EventLog& events,
+                           PoolNodeOptions options)
+    : coordinator_(coordinator),
+      load_(load),
+      events_(events),
+      options_(std::move(options)),
+      configuration_(describe_configuration(options_.pool)) {}
 
 void AdminService::add_connection(std::unique_ptr<Connection> connection) {
   sessions_.push_front({.connection = std::move(connection)});
@@ -41,6 +65,7 @@ proto::PoolStatus AdminService::get_status() const {
   *status.mutable_load() = load_.get_load();
   status.set_core_count(options_.core_count);
   status.set_incarnation(options_.incarnation);
+  *status.mutable_configuration() = configuration_;
   return status;
 }
 

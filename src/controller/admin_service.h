@@ -13,8 +13,7 @@ namespace pairstore {
 class AdminService {
  public:
   AdminService(Coordinator& coordinator, const LoadMeter& load, const EventLog& events,
-               PoolNodeOptions options)
-      : coordinator_(coordinator), load_(load), events_(events), options_(std::move(options)) {}
+               PoolNodeOptions options);
 
   void add_connection(std::unique_ptr<Connection> connection);
   [[nodiscard]] proto::PoolStatus get_status() const;
@@ -33,6 +32,7 @@ class AdminService {
   const LoadMeter& load_;
   const EventLog& events_;
   PoolNodeOptions options_;
+  proto::ControllerConfiguration configuration_;
   std::list<Session> sessions_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "manager/admin/pair_load.h"
+#include "manager/admin/running_configuration.h"
 
 namespace pairstore {
 namespace {
@@ -19,7 +20,7 @@ Task<Result<Samples>> fetch_samples(Runtime& runtime, const ClusterConfig& confi
   for (size_t index = 0; index < views.size(); ++index) {
     const PoolLocator& pool = views[index].pool;
     const proto::PoolStatus& status = views[index].get_best_reply();
-    const double capacity = pool.get_pool().capacity_bytes;
+    const double capacity = get_running_configuration(pool, status).pool.capacity_bytes;
     samples[pool.get_pool().name] = {
         .is_online = views[index].get_server_index().has_value(),
         .provisioned_fraction = status.provisioned_sector_count() / capacity * kSectorSize,

@@ -8,6 +8,7 @@
 #include "config/topology.h"
 #include "config/units.h"
 #include "manager/admin/disk_operations.h"
+#include "manager/admin/running_configuration.h"
 
 namespace pairstore {
 namespace {
@@ -18,7 +19,8 @@ struct DiskArguments {
 };
 using Arguments = std::shared_ptr<DiskArguments>;
 
-Json describe_disk(const PoolLocator& pool, const proto::DataDiskStatus& disk) {
+Json describe_disk(const PoolView& view, const proto::DataDiskStatus& disk) {
+  const PoolLocator& pool = view.pool;
   const DiskAddress address{static_cast<uint16_t>(disk.shelf_index() % kShelfCount),
                             static_cast<uint16_t>(disk.slot_index())};
   const std::string& health = proto::DiskHealth_Name(disk.health());
@@ -26,7 +28,8 @@ Json describe_disk(const PoolLocator& pool, const proto::DataDiskStatus& disk) {
           {"pool", pool.get_pool().name},
           {"shelf", pool.get_pair().shelves[address.shelf_index].name},
           {"state", absl::AsciiStrToLower(absl::StripPrefix(health, "DISK_HEALTH_"))},
-          {"size_bytes", pool.get_pool().data_disk_size_bytes},
+          {"size_bytes",
+           get_running_configuration(pool, view.get_best_reply()).pool.data_disk_size_bytes},
           {"used_bytes", disk.used_bytes()},
           {"missing_bytes", disk.missing_bytes()},
           {"repaired_block_count", disk.repaired_block_count()}};
@@ -53,7 +56,7 @@ Task<Status> run_list(Arguments arguments, Runtime& runtime, const ClusterConfig
       errors.push_back(redundancy.error());
       continue;
     }
-    for (const auto& disk : redundancy->disks()) disks.push_back(describe_disk(view.pool, disk));
+    for (const auto& disk : redundancy->disks()) disks.push_back(describe_disk(view, disk));
   }
   if (arguments->is_json) {
     print_json({{"disks", disks}});

@@ -47,6 +47,10 @@ void append_pool_notes(const Json& pool, Table& notes) {
                  ? "Taken over: waiting for `pairstore giveback " + get_text("home_owner") + "`"
                  : "Taken over: waiting for automatic giveback");
   }
+  if (!get_text("configuration_mismatch").empty()) {
+    add_note("The cluster file is not in effect: " + get_text("configuration_mismatch") +
+             "; copy it to the controllers and run `pairstore rolling-restart`");
+  }
   if (pool["nearly_full"].get<bool>()) {
     add_note(fmt::format(
         "Over {}% used: writes fail when it is full; trim or delete volumes or snapshots",

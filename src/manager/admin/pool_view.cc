@@ -5,6 +5,7 @@
 #include "config/topology.h"
 #include "ha/mailbox/mailbox_reader.h"
 #include "manager/admin/admin_client.h"
+#include "manager/admin/running_configuration.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
@@ -126,7 +127,8 @@ std::string PoolView::get_takeover_obstacle() const {
   const std::string& obstacle = replies[partner_index]->takeover_obstacle();
   // The partner may not have seen the newest record yet.
   if (obstacle.empty() && record.mirror_state() != proto::MIRROR_STATE_IN_SYNC &&
-      pool.get_settings().takeover.on_stale_mirror == StaleMirrorPolicy::kOffline) {
+      get_running_configuration(pool, *replies[partner_index]).settings.takeover.on_stale_mirror ==
+          StaleMirrorPolicy::kOffline) {
     return "the journal mirror is not in sync";
   }
   return obstacle;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "manager/admin/pair_load.h"
+#include "manager/admin/running_configuration.h"
 #include "protocol/disk_health.h"
 
 namespace pairstore {
@@ -59,8 +60,8 @@ Json describe_progress(bool is_running, const proto::Progress& progress) {
 }
 
 Json describe_pool(const PoolView& view) {
-  const PoolConfig& pool = view.pool.get_pool();
   const proto::PoolStatus& reply = view.get_best_reply();
+  const auto [pool, settings] = get_running_configuration(view.pool, reply);
   const proto::RedundancyStatus& redundancy = reply.redundancy();
   const std::string offline_reason = view.get_offline_reason();
   const std::string takeover_obstacle = view.get_takeover_obstacle();
@@ -79,8 +80,8 @@ Json describe_pool(const PoolView& view) {
           {"takeover_possible", takeover_obstacle.empty()},
           {"takeover_obstacle", takeover_obstacle},
           {"handover_veto", reply.handover_veto()},
-          {"giveback_manual",
-           view.record.is_giveback_manual() || !view.pool.get_settings().giveback.automatic},
+          {"giveback_manual", view.record.is_giveback_manual() || !settings.giveback.automatic},
+          {"configuration_mismatch", describe_configuration_mismatch(view)},
           {"checkpoint_obstacle", reply.checkpoint_obstacle()},
           {"journal_used_bytes", reply.journal_used_bytes()},
           {"journal_size_bytes", journal_size_bytes},

@@ -1,0 +1,22 @@
+// A controller reads the cluster file only when it starts, so an operator's copy can differ.
+#pragma once
+
+#include "manager/admin/pool_view.h"
+
+namespace pairstore {
+
+struct RunningConfiguration {
+  PoolConfig pool;
+  Settings settings;
+};
+
+// Returns what the controller that sent status runs with. The values that status lacks, as when no
+// controller has answered, come from the cluster file of pool.
+RunningConfiguration get_running_configuration(const PoolLocator& pool,
+                                               const proto::PoolStatus& status);
+
+// Names the values with which a controller runs that differ from the caller's cluster file. Empty
+// if there are none.
+std::string describe_configuration_mismatch(const PoolView& view);
+
+}  // namespace pairstore
