@@ -15,6 +15,12 @@ run_pytest() {
   /usr/bin/python3 -m pytest -q -n $(((JOB_COUNT + 6) / 4)) "$@"
 }
 
+# Runs $2 seeds, starting with $1.
+run_simulator() {
+  echo "Seeds $1:$(($1 + $2))"
+  build/simulator/pairstore_simulator --seeds "$1:$(($1 + $2))" --jobs "$JOB_COUNT"
+}
+
 build_release_tree() {
   configure_tree build -DPAIRSTORE_BUILD_TESTS=ON
   build_tree build
@@ -29,12 +35,15 @@ run_stage() {
     system)
       build_release_tree
       build_tree build package
+      scripts/build_release.sh 0.1.0
       run_pytest
       ;;
     simulator)
       configure_unity_tree build/simulator -DPAIRSTORE_TEST_HOOKS=ON
       build_tree build/simulator pairstore_simulator
-      build/simulator/pairstore_simulator --seeds 0:2000 --jobs "$JOB_COUNT"
+      run_simulator 0 2000
+      # Each commit also tries seeds of its own.
+      run_simulator $((16#$(git rev-parse HEAD | cut -c 1-12))) 1000
       ;;
     sanitizers)
       configure_sanitizer_tree

@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Builds the program and the example of the earlier release $1 from this repository's history, into
+# build/releases/$1/build, for the compatibility tests.
+# shellcheck source=scripts/common.sh
+source "$(dirname "$0")/common.sh"
+
+declare -A RELEASE_COMMITS=([0.1.0]=b028a92)
+
+release_directory=build/releases/$1
+mkdir -p "$release_directory"
+exec {lock_descriptor}<"$release_directory"
+flock "$lock_descriptor" # Concurrent tests wait for one build.
+[[ ! -f $release_directory/complete ]] || exit 0
+
+git archive "${RELEASE_COMMITS[$1]}" | tar -x -C "$release_directory"
+cd "$release_directory"
+install_packages build
+configure_unity_tree build -DPAIRSTORE_BUILD_TESTS=OFF
+build_tree build pairstore append_records
+touch complete

@@ -1,0 +1,143 @@
+"""The real programs of release 0.1.0 beside this release's."""
+
+import contextlib
+import dataclasses
+import random
+import subprocess
+
+import pytest
+
+from harness.cluster import COMMAND_TIMEOUT_SECONDS, CONTROLLERS, SHELVES, WATCHDOGS
+from harness.gateway import Gateway
+from harness.hosts import register_host
+from harness.releases import build_release
+from harness.writer import VerifyingWriter
+
+MAX_PAUSE_SECONDS = 15
+PAIR_NODES = (*WATCHDOGS, *CONTROLLERS, *SHELVES)
+ARCHIVE_CONTENTS = random.Random(1).randbytes(4 * 2**20)
+
+
+@pytest.fixture(scope="module")
+def release_directory():
+    return build_release("0.1.0")
+
+
+@pytest.fixture
+def released(unstarted_cluster, release_directory):
+    """The test's cluster, as the commands of 0.1.0 see it. 0.1.0 has started it."""
+    cluster = dataclasses.replace(unstarted_cluster, binary=release_directory / "pairstore")
+    return cluster.start(settings={"giveback.automatic": False, "checkpoint.interval": "1h"})
+
+
+@pytest.fixture
+def start_writer():
+    """A function that starts verified load on a volume, through a gateway of the given view."""
+    with contextlib.ExitStack() as stack:
+
+        def start(view, volume):
+            gateway = stack.enter_context(Gateway(view, [volume]))
+            writer = VerifyingWriter(gateway.connect(volume), seed=volume)
+            writer.start_load()
+            stack.callback(writer.stop_load)
+            writer.wait_for_progress()
+            return writer
+
+        yield start
+
+
+def list_nvme_identities(cluster, volumes):
+    identities = [cluster.run_json("nvme", "device", volume) for volume in volumes]
+    return [(entry["nqn"], entry["uuid"], entry["nsid"]) for entry in identities]
+
+
+def fail_over_and_verify(cluster, writers):
+    cluster.wait_for_pools(state="online", mirror_state="in_sync", takeover_possible=True)
+    for controller in CONTROLLERS:
+        cluster.run("takeover", controller)
+        for writer in writers:
+            writer.wait_for_progress()
+    cluster.wait_for_pools(mirror_state="in_sync", takeover_possible=True)
+    cluster.run_dev("kill", "pair0-a")
+    for writer in writers:
+        writer.wait_for_progress()
+        writer.verify_contents()
+        assert writer.longest_pause_seconds < MAX_PAUSE_SECONDS
+
+
+@pytest.mark.parametrize("is_crash", [False, True], ids=["clean-stop", "dirty-journals"])
+def test_loaded_pair_upgrades_under_its_gateways(unstarted_cluster, released, start_writer,
+                                                 is_crash):
+    volumes = [released.create_volume(f"{name}-data", controller=name) for name in CONTROLLERS]
+    with Gateway(released, [released.create_volume("archive")]) as gateway:
+        gateway.connect("archive").pwrite(ARCHIVE_CONTENTS, 0)
+    released.run("snapshot", "create", "before", "--volume", "archive")
+    released.run("volume", "clone", "copy", "--from", "archive@before")
+    writers = [start_writer(released, volumes[0]),
+               start_writer(register_host(released, "db1", volumes[1]), volumes[1])]
+    nvme_identities = list_nvme_identities(released, [*volumes, "copy"])
+
+    if is_crash:
+        released.run_dev("kill", *PAIR_NODES)
+    released.stop()
+    cluster = unstarted_cluster
+    cluster.run_dev("up")
+
+    assert list_nvme_identities(cluster, [*volumes, "copy"]) == nvme_identities
+    fail_over_and_verify(cluster, writers)
+    names = ["archive", "archive@before", "copy"]
+    with Gateway(cluster, names) as gateway:
+        for name in names:
+            assert gateway.connect(name).pread(len(ARCHIVE_CONTENTS), 0) == ARCHIVE_CONTENTS
+
+
+def test_mixed_pair_never_mirrors_and_loses_nothing(unstarted_cluster, released, start_writer):
+    cluster = unstarted_cluster
+    writers = [start_writer(released, released.create_volume(f"{name}-data", controller=name))
+               for name in CONTROLLERS]
+    released.run("takeover", "pair0-b")
+    released.run_dev("kill", "pair0-b-watchdog", "pair0-b")
+    cluster.run_dev("start", "pair0-b", "pair0-b-watchdog")
+    cluster.wait_for_pools(state="online", current_owner="pair0-a", takeover_possible=False)
+    for writer in writers:
+        writer.wait_for_progress(1000)
+    assert all(pool["mirror_state"] != "in_sync" for pool in cluster.get_pools())
+
+    released.stop()
+    cluster.run_dev("up")
+    fail_over_and_verify(cluster, writers)
+
+
+def test_released_hosts_use_a_new_cluster(cluster, release_directory, start_writer):
+    volumes = [cluster.create_volume(name) for name in ("records", "log")]
+    host = dataclasses.replace(register_host(cluster, "db1", *volumes),
+                               binary=release_directory / "pairstore")
+    example = subprocess.run([release_directory / "append_records", host.config_path, "log"],
+                             input="first\nsecond\n", capture_output=True, text=True,
+                             timeout=COMMAND_TIMEOUT_SECONDS)
+    assert example.stdout.endswith("2 of 2 records are intact\n"), example.stderr
+    fail_over_and_verify(cluster, [start_writer(host, "records")])
+
+
+def test_new_gateway_attaches_before_the_pair_is_upgraded(unstarted_cluster, released,
+                                                          start_writer):
+    host = register_host(released, "db1", released.create_volume("records"))
+    writer = start_writer(dataclasses.replace(host, binary=unstarted_cluster.binary), "records")
+    released.stop()
+    unstarted_cluster.run_dev("up")
+    fail_over_and_verify(unstarted_cluster, [writer])
+
+
+def test_release_refuses_an_upgraded_pool(unstarted_cluster, released, start_writer):
+    cluster = unstarted_cluster
+    writer = start_writer(released, released.create_volume("records"))
+    released.stop()
+    cluster.run_dev("up")
+    writer.wait_for_progress()
+    writer.stop_load()
+    cluster.stop()
+
+    released.run_dev("up", "--timeout", "3s", expected_status=1)
+    released.stop()
+    cluster.run_dev("up")
+    writer.verify_contents()
