@@ -5,8 +5,7 @@
 namespace pairstore {
 
 PoolServer::PoolServer(Dependencies dependencies)
-    : clock_(dependencies.clock),
-      state_(dependencies.state),
+    : state_(dependencies.state),
       cipher_(dependencies.key),
       replies_(dependencies.replication, dependencies.reply_sink),
       writer_(dependencies.state, dependencies.replication, dependencies.epoch,
@@ -17,9 +16,9 @@ PoolServer::PoolServer(Dependencies dependencies)
                      .store = dependencies.store,
                      .replication = dependencies.replication,
                      .interval = dependencies.pool.get_settings().checkpoint.interval,
-                     .on_checkpoint = [this] { write_path_.admit_queued_requests(); }}),
-      exports_(dependencies.clock, dependencies.state.get_exports(),
-               std::bind_front(&WritePath::handle_request, &write_path_)),
+                     .on_checkpoint = [this] { admission_.admit_queued_requests(); }}),
+      sessions_(dependencies.clock, dependencies.pool, dependencies.state, writer_, replies_),
+      exports_(dependencies.clock, dependencies.state.get_exports()),
       move_queries_({.pool = dependencies.pool,
                      .state = dependencies.state,
                      .store = dependencies.store,
@@ -27,17 +26,23 @@ PoolServer::PoolServer(Dependencies dependencies)
                      .tracker = exports_,
                      .replies = replies_}),
       read_path_(dependencies.state, dependencies.store, cipher_, replies_),
-      write_path_({.clock = dependencies.clock,
-                   .pool = dependencies.pool,
+      write_path_({.pool = dependencies.pool,
                    .state = dependencies.state,
+                   .sessions = sessions_,
                    .writer = writer_,
                    .checkpointer = checkpointer_,
                    .store = dependencies.store,
                    .cipher = cipher_,
                    .replies = replies_,
                    .exports = exports_}),
-      throttle_(dependencies.clock, dependencies.state.get_catalog(),
-                std::bind_front(&PoolServer::dispatch_request, this)) {}
+      admission_({.clock = dependencies.clock,
+                  .state = dependencies.state,
+                  .writer = writer_,
+                  .checkpointer = checkpointer_,
+                  .exports = exports_,
+                  .read_path = read_path_,
+                  .write_path = write_path_,
+                  .replies = replies_}) {}
 
 Status PoolServer::validate_request(const HostRequest& request, ByteSpan payload) {
   const bool is_in_window =
@@ -72,7 +77,7 @@ Status PoolServer::validate_request(const HostRequest& request, ByteSpan payload
                     request.sequence_number, request.first_unanswered);
 }
 
-void PoolServer::handle_request(const RequestContext& context, ByteSpan payload) {
+void PoolServer::handle_request(const RequestContext& context, RequestPayload payload) {
   const HostOpcode opcode = context.request.opcode;
   if (context.credential_id != kAdministratorCredentialId) {
     if (const Status status = check_sender(state_, context); !status) {
@@ -82,44 +87,34 @@ void PoolServer::handle_request(const RequestContext& context, ByteSpan payload)
     }
   }
   if (opcode != HostOpcode::kOpenSession && opcode != HostOpcode::kQuery) {
-    write_path_.record_client_activity(context.request.client_id);
+    sessions_.record_activity(context.request.client_id);
   }
-  const bool is_write = opcode == HostOpcode::kWrite || opcode == HostOpcode::kZero;
-  // A request that will be refused must not use the volume's allowance.
-  if ((is_write || (opcode == HostOpcode::kRead && !exports_.is_from_mover(context.request))) &&
-      state_.get_access().check_mapping(context.credential_id, context.request.volume_id,
-                                        is_write)) {
-    throttle_.submit_request(context, payload);
-  } else {
-    dispatch_request(context, payload);
-  }
-}
-
-void PoolServer::dispatch_request(const RequestContext& context, ByteSpan payload) {
-  checkpointer_.get_priority().record_request(context.request);
-  switch (context.request.opcode) {
+  switch (opcode) {
     case HostOpcode::kRead:
-      clock_.request_polling();
-      read_path_.handle_read(context);
+    case HostOpcode::kWrite:
+    case HostOpcode::kZero:
+    case HostOpcode::kCommand:
+    case HostOpcode::kOpenSession:
+      admission_.submit_request(context, std::move(payload));
       break;
     case HostOpcode::kMapAllocation:
       read_path_.handle_map_allocation(context);
       break;
     case HostOpcode::kQuery:
-      read_path_.handle_query(context, payload);
+      read_path_.handle_query(context, payload.get_bytes());
       break;
     case HostOpcode::kMoveQuery:
-      move_queries_.handle_query(context, payload);
-      break;
-    case HostOpcode::kWrite:
-    case HostOpcode::kZero:
-      exports_.submit_write(context, payload);
+      move_queries_.handle_query(context, payload.get_bytes());
+      admission_.schedule_admission();  // The mover may have lifted a restriction of writes.
       break;
     case HostOpcode::kKeepalive:
       break;
-    default:
-      write_path_.handle_request(context, payload);
   }
+}
+
+void PoolServer::set_writes_paused(bool is_paused) {
+  sessions_.set_paused(is_paused);
+  admission_.set_paused(is_paused);
 }
 
 void PoolServer::handle_replication_progress() {

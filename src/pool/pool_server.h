@@ -1,13 +1,13 @@
 #pragma once
 
 #include "pool/moves/move_queries.h"
-#include "pool/requests/read_path.h"
-#include "pool/requests/volume_throttle.h"
-#include "pool/requests/write_path.h"
+#include "pool/requests/admission_queue.h"
 
 namespace pairstore {
 
-// Serves a pool's host requests for the duration of one epoch.
+// Serves a pool's host requests for the duration of one epoch. A write goes from
+// handle_request() through the AdmissionQueue to the WritePath, which journals it. The ReplyQueue
+// acknowledges it from handle_replication_progress().
 class PoolServer {
  public:
   struct Dependencies {
@@ -26,29 +26,30 @@ class PoolServer {
   // Returns an error if the frame violates the protocol, whatever the pool's state.
   static Status validate_request(const HostRequest& request, ByteSpan payload);
 
-  // Requires a valid request. payload need not outlive the call.
-  void handle_request(const RequestContext& context, ByteSpan payload);
+  // Requires a valid request. A borrowed payload need not outlive the call.
+  void handle_request(const RequestContext& context, RequestPayload payload);
+  // Drops the connection's requests that still wait for admission. Each is answered with kCancelled
+  // after the call has returned, and is not charged to its volume's limit.
+  void cancel_requests(uint64_t connection_id) { admission_.cancel_requests(connection_id); }
   // The committed position or the confirmed check ID has advanced.
   void handle_replication_progress();
 
   void request_checkpoint() { checkpointer_.request_checkpoint(); }
-  void set_writes_paused(bool is_paused) { write_path_.set_paused(is_paused); }
+  void set_writes_paused(bool is_paused);
   [[nodiscard]] uint64_t get_duplicate_count() const { return write_path_.get_duplicate_count(); }
 
  private:
-  void dispatch_request(const RequestContext& context, ByteSpan payload);
-
-  Clock& clock_;
   const PoolState& state_;
   BlockCipher cipher_;
   ReplyQueue replies_;
   JournalWriter writer_;
   Checkpointer checkpointer_;
+  HostSessions sessions_;
   ExportTracker exports_;
   MoveQueryHandler move_queries_;
   ReadPath read_path_;
   WritePath write_path_;
-  VolumeThrottle throttle_;
+  AdmissionQueue admission_;
 };
 
 }  // namespace pairstore

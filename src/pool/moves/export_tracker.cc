@@ -17,18 +17,23 @@ constexpr Duration kRateLimitDuration = std::chrono::seconds(2);
 
 }  // namespace
 
-void ExportTracker::submit_write(const RequestContext& context, ByteSpan payload) {
-  if (TrackedExport* tracked = find_by_volume(context.request.volume_id)) {
-    tracked->gate.submit_request(context, payload);
-  } else {
-    dispatch_(context, payload);
+std::optional<TimePoint> ExportTracker::find_end_of_write_delay(const HostRequest& request) const {
+  const TrackedExport* tracked = find_by_volume(request.volume_id);
+  if (tracked == nullptr ||
+      (request.opcode != HostOpcode::kWrite && request.opcode != HostOpcode::kZero)) {
+    return std::nullopt;
   }
+  const TimePoint ready_time = tracked->restriction.get_ready_time();
+  return ready_time > clock_.get_time() ? std::optional(ready_time) : std::nullopt;
 }
 
 void ExportTracker::record_write(const HostRequest& request) {
   TrackedExport* tracked = find_by_volume(request.volume_id);
-  if (tracked == nullptr || tracked->round.log_state != MoveQueryResult::VALID) return;
+  if (tracked == nullptr) return;
+  tracked->restriction.charge_write(request.opcode == HostOpcode::kWrite ? request.length : 0,
+                                    clock_.get_time());
   Round& round = tracked->round;
+  if (round.log_state != MoveQueryResult::VALID) return;
   round.log.push_back({.offset = request.offset,
                        .length = request.length,
                        .volume_id = request.volume_id,
@@ -61,15 +66,8 @@ void ExportTracker::record_command(const proto::Command& command, ClientId clien
   const proto::MoveCommand& move = command.move();
   if (move.has_start_round()) start_round(move.move_id(), client_id);
   if (move.has_commit_export() || move.has_cancel_export()) {
-    TrackedExport& tracked = get_tracked_export(move.move_id());
-    end_round(tracked);
-    tracked.gate.remove_restrictions();
-    // An export whose gate still has requests is erased when the next one ends.
-    std::erase_if(tracked_exports_, [this](const auto& entry) {
-      const proto::Export* stored = exports_.find_export(entry.first);
-      return entry.second.gate.is_empty() &&
-             (stored == nullptr || stored->state() != proto::Export::COPYING);
-    });
+    end_round(get_tracked_export(move.move_id()));
+    tracked_exports_.erase(move.move_id());
   }
   if (!command.has_restore_snapshot()) return;
   // A restore changes a volume's contents, but neither its catalog entry nor the log.
@@ -92,7 +90,8 @@ Result<MoveQueryResult> ExportTracker::answer_query(const proto::MoveQuery& quer
   MoveQueryResult result;
   if (query.has_report_progress()) {
     tracked.progress = query.report_progress();
-    tracked.gate.limit_rate(tracked.progress.write_bytes_per_second(), kRateLimitDuration);
+    tracked.restriction.limit_rate(tracked.progress.write_bytes_per_second(),
+                                   clock_.get_time() + kRateLimitDuration);
     return result;
   }
   if (!has_unchanged_items(query.move_id(), tracked.round)) end_round(tracked);
@@ -101,8 +100,10 @@ Result<MoveQueryResult> ExportTracker::answer_query(const proto::MoveQuery& quer
     result.mutable_items()->Add(tracked.round.items.begin(), tracked.round.items.end());
   }
   if (!query.has_read_write_log() || result.log_state() != MoveQueryResult::VALID) return result;
-  tracked.gate.hold_requests(std::min<Duration>(
-      std::chrono::milliseconds(query.read_write_log().hold_milliseconds()), kMaxHoldDuration));
+  tracked.restriction.hold_writes(
+      clock_.get_time(),
+      std::min<Duration>(std::chrono::milliseconds(query.read_write_log().hold_milliseconds()),
+                         kMaxHoldDuration));
   return read_write_log(tracked.round, query.read_write_log().position());
 }
 
@@ -115,7 +116,7 @@ void ExportTracker::add_progress(proto::Export& move) const {
 }
 
 ExportTracker::TrackedExport& ExportTracker::get_tracked_export(uint64_t move_id) {
-  TrackedExport& tracked = tracked_exports_.try_emplace(move_id, clock_, dispatch_).first->second;
+  TrackedExport& tracked = tracked_exports_[move_id];
   tracked.report_time = clock_.get_time();
   return tracked;
 }

@@ -1,20 +1,24 @@
 #pragma once
 
 #include "pool/moves/export_table.h"
-#include "pool/requests/write_gate.h"
+#include "pool/moves/write_restriction.h"
+#include "pool/requests/reply_queue.h"
+#include "runtime/clock.h"
 
 namespace pairstore {
 
 // The part of each export that exists only in the owner's memory: the log of the writes since the
-// round started, and the gate. It admits a commit only if the mover has read the whole log, so a
-// takeover, which loses the log, costs one more round.
+// round started, and the restriction of writes. It admits a commit only if the mover has read the
+// whole log, so a takeover, which loses the log, costs one more round.
 class ExportTracker {
  public:
-  ExportTracker(Clock& clock, const ExportTable& exports, WriteGate::Dispatcher dispatch)
-      : clock_(clock), exports_(exports), dispatch_(std::move(dispatch)) {}
+  ExportTracker(Clock& clock, const ExportTable& exports, std::nullptr_t = nullptr)
+      : clock_(clock), exports_(exports) {}
 
-  // For kWrite and kZero, before and after the request is journaled.
-  void submit_write(const RequestContext& context, ByteSpan payload);
+  // Returns nullopt unless the request is a write that its volume's move delays now. A command or a
+  // query can end the delay early.
+  [[nodiscard]] std::optional<TimePoint> find_end_of_write_delay(const HostRequest& request) const;
+  // For a kWrite or kZero that is being journaled.
   void record_write(const HostRequest& request);
   // For commands, before they are journaled and after they have succeeded.
   [[nodiscard]] Status check_command(const proto::Command& command) const;
@@ -44,9 +48,7 @@ class ExportTracker {
   };
 
   struct TrackedExport {
-    TrackedExport(Clock& clock, const WriteGate::Dispatcher& dispatch) : gate(clock, dispatch) {}
-
-    WriteGate gate;
+    WriteRestriction restriction;
     Round round;
     proto::MoveProgress progress;
     TimePoint report_time;
@@ -62,7 +64,6 @@ class ExportTracker {
 
   Clock& clock_;
   const ExportTable& exports_;
-  WriteGate::Dispatcher dispatch_;
   std::map<uint64_t, TrackedExport> tracked_exports_;  // By move ID.
   absl::flat_hash_map<VolumeId, TrackedExport*> exports_by_volume_;
 };

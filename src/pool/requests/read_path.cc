@@ -10,12 +10,16 @@ namespace pairstore {
 
 void ReadPath::handle_read(const RequestContext& context) {
   const HostRequest& request = context.request;
-  const Volume* volume = find_readable_volume(context);
-  if (volume == nullptr) return;
+  const Result<const Volume*> volume = check_read(context);
+  if (!volume) {
+    refuse_read(context, volume.error());
+    return;
+  }
 
   const uint64_t buffer_size = get_block_range(request).block_count * kBlockSize;
   const auto reply = std::make_shared<ReadReply>(context, buffer_size);
-  const auto on_complete = [this, reply, lineage_id = volume->lineage_id()](const Status& status) {
+  const auto on_complete = [this, reply,
+                            lineage_id = (*volume)->lineage_id()](const Status& status) {
     if (!status) {
       replies_.set_read_result(*reply, forward_error(status));
       return;
@@ -35,8 +39,11 @@ void ReadPath::handle_read(const RequestContext& context) {
 }
 
 void ReadPath::handle_map_allocation(const RequestContext& context) {
-  if (find_readable_volume(context) == nullptr) return;
-  map_tasks_.add_task(send_allocation_map(context));
+  if (const Result<const Volume*> volume = check_read(context)) {
+    map_tasks_.add_task(send_allocation_map(context));
+  } else {
+    refuse_read(context, volume.error());
+  }
 }
 
 void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
@@ -68,19 +75,19 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
                            state_.get_read_barrier_offset());
 }
 
-const Volume* ReadPath::find_readable_volume(const RequestContext& context) {
+Result<const Volume*> ReadPath::check_read(const RequestContext& context) const {
   const HostRequest& request = context.request;
   Status status = state_.get_sessions().check_session(request.client_id);
   if (status) {
     status = state_.get_access().check_mapping(context.credential_id, request.volume_id,
                                                /*is_write=*/false);
   }
-  const auto volume = status ? state_.get_catalog().check_read_range(request.volume_id,
-                                                                     request.offset, request.length)
-                             : forward_error(status);
-  if (volume) return *volume;
-  replies_.send_read_reply(context, forward_error(volume), state_.get_read_barrier_offset());
-  return nullptr;
+  if (!status) return forward_error(status);
+  return state_.get_catalog().check_read_range(request.volume_id, request.offset, request.length);
+}
+
+void ReadPath::refuse_read(const RequestContext& context, const Error& error) {
+  replies_.send_read_reply(context, std::unexpected(error), state_.get_read_barrier_offset());
 }
 
 proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,

@@ -18,8 +18,9 @@ class ReadPath {
   void handle_query(const RequestContext& context, ByteSpan payload);
 
  private:
-  // Returns null, after answering the request, if its session, mapping or range is invalid.
-  const Volume* find_readable_volume(const RequestContext& context);
+  // Returns the request's volume if its session, mapping and range are valid.
+  [[nodiscard]] Result<const Volume*> check_read(const RequestContext& context) const;
+  void refuse_read(const RequestContext& context, const Error& error);
   [[nodiscard]] proto::VolumeInfo describe_volume(const Volume& volume,
                                                   CredentialId credential_id) const;
   Task<> send_allocation_map(RequestContext context);

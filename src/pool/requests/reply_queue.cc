@@ -44,7 +44,12 @@ void ReplyQueue::send_read_reply(const RequestContext& context, Result<ByteSpan>
   hold_read_reply(reply, required_offset);
 }
 
-void ReplyQueue::send_ready_replies() {
+void ReplyQueue::send_immediate_reply(const RequestContext& context,
+                                      const Result<ByteSpan>& result) {
+  sink_.send_reply(context, result, replication_.get_committed_position().lsn);
+}
+
+void ReplyQueue::acknowledge_committed_writes() {
   const JournalPosition& committed = replication_.get_committed_position();
   while (!write_replies_.empty() && write_replies_.front().required_offset <= committed.offset) {
     const WriteReply& reply = write_replies_.front();
@@ -52,7 +57,12 @@ void ReplyQueue::send_ready_replies() {
                      committed.lsn);
     write_replies_.pop_front();
   }
+}
 
+void ReplyQueue::send_ready_replies() {
+  acknowledge_committed_writes();
+
+  const JournalPosition& committed = replication_.get_committed_position();
   auto read = reads_by_required_offset_.begin();
   while (read != reads_by_required_offset_.end() && read->first <= committed.offset) {
     meet_condition(*read->second);

@@ -65,6 +65,9 @@ class ReplyQueue {
   void send_read_reply(const RequestContext& context, Result<ByteSpan> result,
                        uint64_t required_offset);
 
+  // For an error that reveals nothing about the pool's state, and that leaves no record.
+  void send_immediate_reply(const RequestContext& context, const Result<ByteSpan>& result);
+
   // The committed position or the confirmed check ID has advanced.
   void send_ready_replies();
 
@@ -75,6 +78,8 @@ class ReplyQueue {
     uint64_t required_offset;
   };
 
+  // The only place where a write is acknowledged.
+  void acknowledge_committed_writes();
   void meet_condition(ReadReply& reply);
 
   Replication& replication_;

@@ -165,6 +165,15 @@ void SessionTable::record_activity_of_all(TimePoint time) {
   for (auto& [client_id, session] : sessions_) session.last_activity = time;
 }
 
+std::vector<ClientId> SessionTable::list_inactive_sessions(TimePoint time, size_t max_count) const {
+  std::vector<ClientId> client_ids;
+  for (const auto& [client_id, session] : sessions_) {
+    if (client_ids.size() == max_count) break;
+    if (session.last_activity < time) client_ids.push_back(client_id);
+  }
+  return client_ids;
+}
+
 std::optional<std::pair<ClientId, TimePoint>> SessionTable::find_least_recently_active(
     std::optional<CredentialId> credential_id) const {
   std::optional<std::pair<ClientId, TimePoint>> oldest;

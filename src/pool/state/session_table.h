@@ -55,6 +55,9 @@ class SessionTable {
   // Activity times are local to the owner, which uses them to choose the sessions to expire.
   void record_activity(ClientId client_id, TimePoint time);
   void record_activity_of_all(TimePoint time);
+  // Returns up to max_count sessions whose last activity was before time.
+  [[nodiscard]] std::vector<ClientId> list_inactive_sessions(TimePoint time,
+                                                             size_t max_count) const;
   [[nodiscard]] std::optional<std::pair<ClientId, TimePoint>> find_least_recently_active(
       std::optional<CredentialId> credential_id = std::nullopt) const;
 

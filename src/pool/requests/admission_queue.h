@@ -1,0 +1,93 @@
+#pragma once
+
+#include <map>
+
+#include "base/rate_limiter.h"
+#include "pool/requests/fair_queue.h"
+#include "pool/requests/read_path.h"
+#include "pool/requests/write_path.h"
+
+namespace pairstore {
+
+// The only place where a request waits before it is executed. It waits for, in this order:
+//
+//   1. its volume's IOPS and bandwidth limit (reads and writes);
+//   2. its turn in the fair order, the journal's pacing, and journal space;
+//   3. a move that slows or holds its volume, and pool space.
+//
+// Reasons 1 and 3 delay only one volume. A request without a reason to wait is executed inside
+// submit_request(), and its payload is not copied. The front ends' flow control bounds the queue.
+class AdmissionQueue {
+ public:
+  struct Dependencies {
+    Clock& clock;
+    const PoolState& state;
+    const JournalWriter& writer;
+    Checkpointer& checkpointer;
+    const ExportTracker& exports;
+    ReadPath& read_path;
+    WritePath& write_path;
+    ReplyQueue& replies;
+  };
+
+  explicit AdmissionQueue(const Dependencies& dependencies);
+
+  // For kRead, kWrite, kZero, kCommand and kOpenSession.
+  void submit_request(const RequestContext& context, RequestPayload payload);
+  // Answers the connection's waiting requests with kCancelled, after the call has returned.
+  void cancel_requests(uint64_t connection_id);
+  // Call when a reason to wait may have ended, such as after a checkpoint.
+  void admit_queued_requests();
+  // Calls admit_queued_requests() from the event loop.
+  void schedule_admission() { schedule_admission_at(TimePoint::min()); }
+  // While paused, nothing is journaled.
+  void set_paused(bool is_paused);
+
+ private:
+  struct LimitedVolume {
+    explicit LimitedVolume(const proto::VolumeLimits& limits);
+
+    [[nodiscard]] bool has_rates_of(const proto::VolumeLimits& limits) const;
+    void charge_request(const HostRequest& request, TimePoint now);
+
+    uint64_t requests_per_second;
+    uint64_t bytes_per_second;
+    RateLimiter limiter;
+    std::deque<QueuedRequest> requests;
+  };
+
+  // Returns null if no limit applies to the request.
+  LimitedVolume* find_or_add_limited_volume(const RequestContext& context,
+                                            const proto::VolumeLimits& limits);
+  void apply_changed_limits();
+  void release_limited_requests();
+  // For a request that its volume's limit no longer delays.
+  void admit_request(QueuedRequest& request, uint64_t weight);
+  void admit_in_fair_order();
+  // Journals the request unless it must wait. Pacing lets it run max_lead ahead of the rate.
+  WritePath::Outcome try_admit_request(const QueuedRequest& request, Duration max_lead);
+  void charge_pacing(uint64_t record_size);
+  void remove_cancelled_requests();
+  void schedule_admission_at(TimePoint time);
+
+  Dependencies dependencies_;
+  Clock& clock_;
+  const VolumeCatalog& catalog_;
+
+  std::map<VolumeId, LimitedVolume> limited_volumes_;
+  // The limited volumes that have requests, by the ready time of their limiter.
+  absl::btree_set<std::pair<TimePoint, VolumeId>> release_times_;
+  uint64_t limits_metadata_version_ = 0;  // That limited_volumes_ was last compared with.
+
+  FairQueue fair_queue_;
+  std::optional<RateLimiter> pacing_;  // While the journal is more than half full.
+  bool is_paused_ = false;
+
+  uint64_t arrival_count_ = 0;
+  // By connection ID: the requests with a lower arrival_index are cancelled.
+  absl::flat_hash_map<uint64_t, uint64_t> cancelled_before_;
+  TimePoint timer_expiry_time_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace pairstore

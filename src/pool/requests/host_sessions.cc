@@ -1,0 +1,104 @@
+#include "pool/requests/host_sessions.h"
+
+#include "base/test_hooks.h"
+#include "protocol/frame.h"
+
+namespace pairstore {
+namespace {
+
+constexpr int kExpiryChecksPerPeriod = 64;
+constexpr size_t kMaxExpiriesPerIteration = 256;
+
+}  // namespace
+
+HostSessions::HostSessions(Clock& clock, PoolLocator pool, PoolState& state, JournalWriter& writer,
+                           ReplyQueue& replies)
+    : pool_(pool),
+      state_(state),
+      sessions_(state.get_sessions()),
+      writer_(writer),
+      replies_(replies),
+      batch_timer_(clock.create_timer([this] { expire_inactive_sessions(); })),
+      check_timer_(clock, pool_.get_settings().session.expiry / kExpiryChecksPerPeriod,
+                   [this] { advance_session_time(); }) {
+  sessions_.record_activity_of_all(session_time_);
+}
+
+void HostSessions::open_session(const RequestContext& context, ByteSpan payload) {
+  auto request = parse_message<proto::OpenSession>(payload);
+  if (!request) {
+    replies_.send_read_reply(context,
+                             make_error(ErrorCode::kInvalidArgument, "malformed OpenSession"), 0);
+    return;
+  }
+  request->set_credential_id(context.credential_id);
+  if (sessions_.find_client(*request) == 0) {
+    Status admission = state_.get_access().check_credential(context.credential_id);
+    if (admission) admission = evict_session_if_full(context.credential_id);
+    if (!admission) {
+      replies_.send_read_reply(context, forward_error(admission),
+                               state_.get_ring().get_head().offset);
+      return;
+    }
+    proto::JournalCommand command;
+    *command.mutable_open_session() = *request;
+    if (Status status = writer_.append_command({}, command); !status) {
+      replies_.send_after_commit(context, std::move(status), state_.get_ring().get_head().offset);
+      return;
+    }
+  }
+  proto::SessionGrant grant;
+  grant.set_client_id(sessions_.find_client(*request));
+  record_activity(grant.client_id());
+  replies_.send_read_reply(context, view_as_bytes(grant.SerializeAsString()),
+                           state_.get_ring().get_head().offset);
+}
+
+Status HostSessions::evict_session_if_full(CredentialId credential_id) {
+  const Settings& settings = pool_.get_settings();
+  const bool is_administrator = credential_id == kAdministratorCredentialId;
+  if (sessions_.get_session_count() < settings.session.max_count &&
+      (is_administrator ||
+       sessions_.list_sessions(credential_id).size() < settings.connections.max_count_per_host)) {
+    return {};
+  }
+  const auto oldest = sessions_.find_least_recently_active(
+      is_administrator ? std::nullopt : std::optional(credential_id));
+  if (!oldest) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "pool {} has its limit of {} sessions; raise session.max_count",
+                      pool_.get_pool().name, settings.session.max_count);
+  }
+  record_probe("sessions.evicted");
+  expire_session(oldest->first);
+  return {};
+}
+
+void HostSessions::record_activity(ClientId client_id) {
+  session_time_ += Duration(1);  // Orders the activity between two expiry checks.
+  sessions_.record_activity(client_id, session_time_);
+}
+
+void HostSessions::advance_session_time() {
+  session_time_ += pool_.get_settings().session.expiry / kExpiryChecksPerPeriod;
+  expire_inactive_sessions();
+}
+
+void HostSessions::expire_inactive_sessions() {
+  const auto client_ids = sessions_.list_inactive_sessions(
+      session_time_ - pool_.get_settings().session.expiry, kMaxExpiriesPerIteration);
+  for (const ClientId client_id : client_ids) {
+    if (is_paused_ || !writer_.has_space(0)) return;
+    expire_session(client_id);
+  }
+  if (client_ids.size() == kMaxExpiriesPerIteration) batch_timer_->start(kYieldDelay);
+}
+
+void HostSessions::expire_session(ClientId client_id) {
+  record_probe("sessions.expired");
+  proto::JournalCommand command;
+  command.set_expire_client_id(client_id);
+  PAIRSTORE_CHECK(writer_.append_command({}, command));
+}
+
+}  // namespace pairstore

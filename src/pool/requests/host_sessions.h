@@ -1,0 +1,40 @@
+#pragma once
+
+#include "pool/journal_writer.h"
+#include "pool/requests/reply_queue.h"
+#include "runtime/periodic_timer.h"
+
+namespace pairstore {
+
+// Opens, evicts and expires host sessions, by journaling the records that change the SessionTable.
+class HostSessions {
+ public:
+  HostSessions(Clock& clock, PoolLocator pool, PoolState& state, JournalWriter& writer,
+               ReplyQueue& replies);
+
+  // Answers a kOpenSession request. Requires journal space for its record.
+  void open_session(const RequestContext& context, ByteSpan payload);
+  // Postpones the expiry of the session.
+  void record_activity(ClientId client_id);
+  // While paused, no session expires.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+
+ private:
+  // At a limit, expires a session of the same credential, or for the administrator any session.
+  Status evict_session_if_full(CredentialId credential_id);
+  void advance_session_time();
+  void expire_inactive_sessions();
+  void expire_session(ClientId client_id);
+
+  PoolLocator pool_;
+  const PoolState& state_;
+  SessionTable& sessions_;
+  JournalWriter& writer_;
+  ReplyQueue& replies_;
+  bool is_paused_ = false;
+  TimePoint session_time_;  // Advances with check_timer_, and so not while the process is frozen.
+  std::unique_ptr<Timer> batch_timer_;
+  PeriodicTimer check_timer_;
+};
+
+}  // namespace pairstore
