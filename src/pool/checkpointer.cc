@@ -90,6 +90,13 @@ Task<> Checkpointer::checkpoint_oldest_generation() {
   PAIRSTORE_CHECK(state.release_checkpoint(end));
 }
 
+SectorMask Checkpointer::find_unwritten_sectors(const BlockWrite& write) const {
+  BlockRefs refs{};
+  dependencies_.state.get_generations().front().index.resolve_block(write.volume_id,
+                                                                    write.block_index, refs);
+  return get_absent_sectors(refs);
+}
+
 Task<Bytes> Checkpointer::assemble_partial_blocks(CheckpointBatch& batch) {
   const auto partial_writes = std::ranges::partition(
       batch.writes, [](const BlockWrite& write) { return write.data != nullptr; });
@@ -108,7 +115,8 @@ Task<Bytes> Checkpointer::assemble_partial_blocks(CheckpointBatch& batch) {
                   .generation_count = 1,
                   .blocks = block},
                  [this, &write, block](const Status& status) {
-                   if (status) write.data = block.data();
+                   write.data = block.data();
+                   if (!status) write.inherited_sectors = find_unwritten_sectors(write);
                    --pending_read_count_;
                    condition_.notify_all();
                  });

@@ -34,6 +34,8 @@ class Checkpointer {
   [[nodiscard]] bool has_sealed_generation() const;
   Task<> run_checkpoints();
   Task<> checkpoint_oldest_generation();
+  // Returns the sectors of the block that the oldest generation leaves as they are in the store.
+  [[nodiscard]] SectorMask find_unwritten_sectors(const BlockWrite& write) const;
   // Assembles the batch's blocks that have no data yet, and returns the memory that holds them.
   Task<Bytes> assemble_partial_blocks(CheckpointBatch& batch);
 

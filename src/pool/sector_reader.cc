@@ -39,6 +39,18 @@ bool has_absent_sector(const BlockRefs& refs) {
   return std::ranges::find(refs, kAbsentSector) != refs.end();
 }
 
+// Returns the sectors of blocks that do not come from the store.
+SectorMasks list_present_sectors(std::span<const BlockRefs> blocks) {
+  SectorMasks masks;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const auto mask = static_cast<SectorMask>(~get_absent_sectors(blocks[index]));
+    if (mask == 0) continue;
+    masks.resize(blocks.size());
+    masks[index] = mask;
+  }
+  return masks;
+}
+
 Resolution resolve_sectors(const PoolState& state, const SectorRead& read) {
   Resolution resolution{.store_volume_id = read.volume_id};
   auto& blocks = resolution.blocks;
@@ -63,6 +75,14 @@ Resolution resolve_sectors(const PoolState& state, const SectorRead& read) {
 }
 
 }  // namespace
+
+SectorMask get_absent_sectors(const BlockRefs& refs) {
+  unsigned mask = 0;
+  for (size_t index = 0; index < kSectorsPerBlock; ++index) {
+    if (refs[index] == kAbsentSector) mask |= 1U << index;
+  }
+  return static_cast<SectorMask>(mask);
+}
 
 uint64_t read_sectors(const PoolState& state, Store& store, const SectorRead& read,
                       Callback<Status> on_complete) {
@@ -103,11 +123,12 @@ uint64_t read_sectors(const PoolState& state, Store& store, const SectorRead& re
     while (first + count < blocks.size() && has_absent_sector(blocks[first + count])) ++count;
     if (count == 0) continue;
     ++store_reads->pending_count;
-    store.read_blocks({.volume_id = resolution.store_volume_id,
-                       .first_block = (read.offset / kBlockSize) + first,
-                       .block_count = count},
-                      read.blocks.subspan(first * kBlockSize, count * kBlockSize),
-                      [store_reads](const Status& status) { store_reads->finish_read(status); });
+    store.read_sectors({.volume_id = resolution.store_volume_id,
+                        .first_block = (read.offset / kBlockSize) + first,
+                        .block_count = count},
+                       list_present_sectors(std::span(blocks).subspan(first, count)),
+                       read.blocks.subspan(first * kBlockSize, count * kBlockSize),
+                       [store_reads](const Status& status) { store_reads->finish_read(status); });
     first += count;
   }
   store_reads->finish_read({});

@@ -14,8 +14,11 @@ struct SectorRead {
   MutableByteSpan blocks;
 };
 
+SectorMask get_absent_sectors(const BlockRefs& refs);
+
 // Reads sectors from the journal where it has them, and otherwise from the store. on_complete may
 // run inside the call. Returns the journal offset that must be committed before the data is valid.
+// The journal's sectors are in read.blocks even if a read of the store fails.
 uint64_t read_sectors(const PoolState& state, Store& store, const SectorRead& read,
                       Callback<Status> on_complete);
 

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,11 +36,22 @@ struct VolumeOperation {
   VolumeId source_id;
 };
 
+// Bit i stands for sector i of a block.
+using SectorMask = uint8_t;
+inline constexpr SectorMask kAllSectors = 0xFF;
+static_assert(kSectorsPerBlock == 8);
+
+// One mask for each block of a range. Empty if all of them are 0.
+using SectorMasks = absl::InlinedVector<SectorMask, 16>;
+
 struct BlockWrite {
   VolumeId volume_id;
   uint64_t block_index;
-  // kBlockSize bytes. Null if a partial write met an unreadable block, which stays unreadable.
-  const std::byte* data;
+  const std::byte* data;             // kBlockSize bytes.
+  std::optional<uint32_t> checksum;  // The CRC32C that data must have.
+  // The sectors of both masks are ignored in data. The masks are disjoint.
+  SectorMask inherited_sectors = 0;  // They keep their contents, which could not be read.
+  SectorMask lost_sectors = 0;       // Reads of them fail until they are overwritten.
 
   [[nodiscard]] std::pair<VolumeId, uint64_t> get_key() const { return {volume_id, block_index}; }
 };
@@ -57,6 +71,29 @@ struct VolumeDifference {
   std::vector<BlockRange> written_ranges;  // Data that the volume does not share with the base.
   std::vector<BlockRange> zeroed_ranges;   // Holes where the base has data.
   uint64_t end_block = 0;
+};
+
+// Sectors of a volume that fail to read. The range can extend beyond the end of the volume.
+struct LostRange {
+  enum class Cause : uint8_t {
+    kUnreadableData,  // The sectors return if the damaged disks do.
+    kUnreadableMap,   // The same, but the damage is in the block map. It can hide holes too.
+    kDestroyed,       // No copy exists.
+  };
+
+  VolumeId volume_id;
+  uint64_t offset;  // In bytes, like length.
+  uint64_t length;
+  Cause cause;
+
+  bool operator==(const LostRange&) const = default;
+};
+
+struct LossReport {
+  std::vector<LostRange> ranges;  // Sorted and disjoint.
+  bool is_truncated = false;      // There are more losses than the store tracks.
+
+  bool operator==(const LossReport&) const = default;
 };
 
 struct StoreUsage {
@@ -83,8 +120,12 @@ class Store {
   // Fills destination, which stays valid until on_complete runs or is destroyed. on_complete may
   // run inside the call. Each block comes from the checkpoint that was the last confirmed one at
   // the time of the call, unless a later batch writes or zeroes it: then it may have that value.
-  virtual void read_blocks(BlockRange range, MutableByteSpan destination,
-                           Callback<Status> on_complete) = 0;
+  // The unneeded_sectors cannot fail the read, and their contents in destination are unspecified.
+  virtual void read_sectors(BlockRange range, SectorMasks unneeded_sectors,
+                            MutableByteSpan destination, Callback<Status> on_complete) = 0;
+  void read_blocks(BlockRange range, MutableByteSpan destination, Callback<Status> on_complete) {
+    read_sectors(range, {}, destination, std::move(on_complete));
+  }
 
   // Returns the parts of range that hold data, in order, from the same checkpoints as
   // read_blocks().
@@ -97,6 +138,7 @@ class Store {
   // Makes batch durable and returns the new root, which the caller commits to the mailbox. Until
   // confirm_checkpoint(), the next owner may open either root, and after the previous root it
   // writes the same batch again. batch stays valid until the task ends. One runs at a time.
+  // It retries until it succeeds, unless a BlockWrite::checksum does not match: kStaleRequest.
   virtual Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) = 0;
 
   // The root last returned is committed: reads switch to it, and space that only the previous root
@@ -113,6 +155,10 @@ class Store {
   [[nodiscard]] virtual std::string get_checkpoint_obstacle() const = 0;
   [[nodiscard]] virtual uint64_t get_volume_used_bytes(VolumeId volume_id) const = 0;
 
+  // Returns the unreadable sectors of the last confirmed checkpoint that a read, a checkpoint or a
+  // scrub has found. A background task keeps the report current. Never null.
+  [[nodiscard]] virtual std::shared_ptr<const LossReport> get_loss_report() const = 0;
+
   virtual DiskManager& get_disk_manager() = 0;
 };
 
@@ -128,6 +174,9 @@ struct StoreEnvironment {
   std::move_only_function<Task<>(std::string root)> commit_root;
   // The store neither repairs, rebuilds nor scrubs, and the caller writes no checkpoint.
   bool is_read_only = false;
+  // Set by the store for its SegmentArray: a scrub or rebuild has found rows with more damaged
+  // columns than parity among the block addresses from begin to end.
+  std::function<void(uint64_t begin, uint64_t end)> on_lost_rows = [](uint64_t, uint64_t) {};
 };
 
 }  // namespace pairstore

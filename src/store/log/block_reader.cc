@@ -1,5 +1,6 @@
 #include "store/log/block_reader.h"
 
+#include "base/crc32c.h"
 #include "base/test_hooks.h"
 
 namespace pairstore {
@@ -42,10 +43,7 @@ Task<Status> BlockReader::fill_destination(const BlockMapState& map, BlockRange 
     }
     if (pointer.address == 0) {
       std::memset(block, 0, kBlockSize);
-    } else if (const auto* cached = cache_.find(pointer.address)) {
-      record_probe("store.read_cache_hit");
-      std::memcpy(block, cached->data(), kBlockSize);
-    } else {
+    } else if (!copy_from_cache(pointer, block)) {
       reads.push_back({pointer, block});
     }
   }
@@ -56,6 +54,16 @@ Task<Status> BlockReader::fill_destination(const BlockMapState& map, BlockRange 
   Status status = co_await completion;
   if (status && range.block_count <= kMaxCachedReadBlocks) insert_into_cache(reads);
   co_return status;
+}
+
+bool BlockReader::copy_from_cache(BlockPointer pointer, std::byte* destination) {
+  const auto* cached = cache_.find(pointer.address);
+  if (cached == nullptr) return false;
+  record_probe("store.read_cache_hit");
+  std::memcpy(destination, cached->data(), kBlockSize);
+  if (compute_crc32c({destination, kBlockSize}) == pointer.checksum) return true;
+  cache_.erase(pointer.address);
+  return false;
 }
 
 void BlockReader::insert_into_cache(std::span<const BlockRead> reads) {

@@ -22,6 +22,8 @@ class BlockReader {
                   MutableByteSpan destination, Callback<Status> on_complete);
   Task<Status> fill_destination(const BlockMapState& map, BlockRange range,
                                 MutableByteSpan destination);
+  // Returns false if the block is not cached, or its cached copy is damaged.
+  bool copy_from_cache(BlockPointer pointer, std::byte* destination);
   void insert_into_cache(std::span<const BlockRead> reads);
 
   PageStore& pages_;

@@ -50,8 +50,8 @@ Task<Status> LogStore::open(std::string root) {
 
 Task<Result<Bytes>> LogStore::read_metadata() { return read_blob(*array_, confirmed_->metadata); }
 
-void LogStore::read_blocks(BlockRange range, MutableByteSpan destination,
-                           Callback<Status> on_complete) {
+void LogStore::read_sectors(BlockRange range, SectorMasks /*unneeded_sectors*/,
+                            MutableByteSpan destination, Callback<Status> on_complete) {
   reader_.read_blocks({confirmed_, &confirmed_->map}, range, destination, std::move(on_complete));
 }
 
@@ -74,6 +74,7 @@ Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batc
       checkpoint_failures_.reset();
       co_return root;
     }
+    if (root.error().code == ErrorCode::kStaleRequest) co_return root;
     record_checkpoint_failure(root.error());
     // The partner would fail in the same way, and reads can go on until disks return or are added.
     record_probe("store.checkpoint_blocked");
@@ -277,6 +278,10 @@ std::string LogStore::get_checkpoint_obstacle() const {
   if (!checkpoint_failures_) return "";
   const Duration duration = environment_.runtime.get_time() - checkpoint_failures_->first_time;
   return duration >= kMinReportedFailureDuration ? checkpoint_failures_->last_message : "";
+}
+
+std::shared_ptr<const LossReport> LogStore::get_loss_report() const {
+  return std::make_shared<LossReport>();
 }
 
 uint64_t LogStore::get_volume_used_bytes(VolumeId volume_id) const {

@@ -16,8 +16,8 @@ class LogStore final : public Store {
 
   Task<Status> open(std::string root) override;
   Task<Result<Bytes>> read_metadata() override;
-  void read_blocks(BlockRange range, MutableByteSpan destination,
-                   Callback<Status> on_complete) override;
+  void read_sectors(BlockRange range, SectorMasks unneeded_sectors, MutableByteSpan destination,
+                    Callback<Status> on_complete) override;
   Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
   Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
@@ -39,6 +39,7 @@ class LogStore final : public Store {
   [[nodiscard]] StoreUsage get_usage() const override;
   [[nodiscard]] std::string get_checkpoint_obstacle() const override;
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const override;
+  [[nodiscard]] std::shared_ptr<const LossReport> get_loss_report() const override;
 
  private:
   // Of the attempts to write one checkpoint.

@@ -189,10 +189,10 @@ void BlockMapWriter::add_slot_writes(ChunkId chunk, OwnedBlocks written,
   for (const BlockWrite& write : writes) {
     if ((written.mask & get_block_bit(write.block_index)) == 0) continue;
     const TreeKey key = chunk.get_location_key(written.slot, write.block_index % kBlocksPerChunk);
-    if (write.data == nullptr) {
+    if (write.data == nullptr || (write.inherited_sectors | write.lost_sectors) != 0) {
       locations_.put(make_pointer_entry(key, kUnreadableBlock));
     } else {
-      appends.push_back({write.data, make_block_tag(BlockKind::kData, key)});
+      appends.push_back({write.data, make_block_tag(BlockKind::kData, key), write.checksum});
     }
   }
 }
@@ -209,6 +209,15 @@ Task<Status> BlockMapWriter::append_data(LogStream stream, std::span<const Block
     const Status status = log_.append_blocks(stream, part, pointers);
     if (!status) co_return status;
     for (size_t index = 0; index < part.size(); ++index) {
+      const uint32_t checksum = pointers[index].checksum;
+      if (part[index].checksum.value_or(checksum) != checksum) {
+        // A relocated block is read again by the next attempt. Host data needs the caller's repair.
+        co_return make_error(
+            stream == LogStream::kHostData ? ErrorCode::kStaleRequest : ErrorCode::kUnavailable,
+            "block {} changed in memory: its checksum is {:#x}, expected {:#x}",
+            get_location_block_index(get_tag_key(part[index].tag)), checksum,
+            *part[index].checksum);
+      }
       locations_.put(make_pointer_entry(get_tag_key(part[index].tag), pointers[index]));
     }
   }

@@ -70,7 +70,8 @@ Task<Status> BlockMapWriter::copy_data(std::span<const TaggedBlock> blocks) {
     std::vector<BlockAppend> appends;
     appends.reserve(blocks.size());
     for (const TaggedBlock& block : blocks) {
-      appends.push_back({&(*contents)[appends.size() * kBlockSize], block.tag});
+      appends.push_back(
+          {&(*contents)[appends.size() * kBlockSize], block.tag, block.pointer.checksum});
     }
     co_return co_await append_data(LogStream::kRelocatedData, appends);
   }

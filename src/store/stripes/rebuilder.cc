@@ -87,6 +87,8 @@ Task<> Rebuilder::rebuild_segment(SegmentPointer segment, Pacer& pacer) {
     if (repaired_columns.any() && scan.get_lost_row_count() > 0) {
       environment_.logger.log_error("{} rows from row {} of segment {} cannot be rebuilt",
                                     scan.get_lost_row_count(), first_row, segment->id);
+      environment_.on_lost_rows(segment->get_row_address(first_row),
+                                segment->get_row_address(scan.get_end_row()));
     }
     co_await pacer.charge_bytes(size_bytes);
     if (!is_complete) co_return;

@@ -92,6 +92,10 @@ Task<> Scrubber::scrub_segments() {
     }
     if (scan.is_conclusive() && !segment->is_deleted) {
       record_.lost_row_count += scan.get_lost_row_count();
+      if (scan.get_lost_row_count() > 0) {
+        environment_.on_lost_rows(segment->get_row_address(first_row),
+                                  segment->get_row_address(scan.get_end_row()));
+      }
     }
     record_.next_segment_id = segment->id;
     record_.next_row = scan.get_end_row();

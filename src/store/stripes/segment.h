@@ -31,6 +31,10 @@ struct Segment : SegmentDescriptor {
     return ((uint64_t{columns[column].extent_index} * row_capacity) + row) * kBlockSize;
   }
 
+  [[nodiscard]] BlockAddress get_row_address(uint32_t row) const {
+    return make_block_address(id, uint64_t{row} * data_column_count);
+  }
+
   [[nodiscard]] uint64_t get_data_bytes(uint32_t rows) const {
     return uint64_t{rows} * data_column_count * kBlockSize;
   }

@@ -38,6 +38,7 @@ using BlockTag = std::array<uint32_t, 4>;
 struct BlockAppend {
   const std::byte* data;  // kBlockSize bytes.
   BlockTag tag;
+  std::optional<uint32_t> checksum;  // For the caller, which compares it with the pointer's.
 };
 
 struct BlockRead {

@@ -28,9 +28,9 @@ size_t StripeBuffer::append_blocks(std::span<const BlockAppend> blocks,
   for (uint32_t top_cell = first_cell; top_cell < first_cell + width; ++top_cell) {
     size_t offset = get_cell_offset(top_cell % width, top_cell / width);
     for (uint32_t cell = top_cell; cell < end_cell; cell += width, offset += kBlockSize, ++block) {
-      // The checksum comes first: it loads a block that is not cached faster than the copy does.
-      const uint32_t checksum = compute_crc32c({block->data, kBlockSize});
+      // The checksum is that of the copy, so that the caller can verify what is written.
       std::memcpy(&cells_[offset], block->data, kBlockSize);
+      const uint32_t checksum = compute_crc32c({&cells_[offset], kBlockSize});
       header_.entries[cell - 1] = {block->tag, checksum};
       pointers.push_back({stripe_address + cell, checksum});
     }

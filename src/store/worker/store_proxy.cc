@@ -10,11 +10,7 @@ namespace {
 template <typename T>
 using WithMap = std::pair<T, BlockMapState>;
 
-template <typename T>
-Task<WithMap<T>> attach_latest_map(const LogStore& store, Task<T> task) {
-  T result = co_await task;
-  co_return WithMap<T>(std::move(result), store.get_latest_map());
-}
+constexpr Duration kStatusInterval = std::chrono::milliseconds(100);
 
 Task<> forward_completion(Task<> task, Callback<> on_complete) {
   co_await task;
@@ -26,6 +22,16 @@ Task<> forward_completion(Task<> task, Callback<> on_complete) {
 struct StoreProxy::Backend {
   DelegatedSessions disks;
   std::optional<LogStore> store;
+  std::unique_ptr<Timer> status_timer;  // Null until the store is open.
+  uint64_t status_count = 0;
+};
+
+struct StoreProxy::PublishedStatus {
+  uint64_t sequence_number = 0;
+  uint64_t degraded_bytes = 0;
+  std::string checkpoint_obstacle;
+  proto::RedundancyStatus redundancy;
+  std::shared_ptr<const LossReport> losses = std::make_shared<LossReport>();
 };
 
 StoreProxy::StoreProxy(StoreWorker& worker, ShelfReservation& reservation,
@@ -35,7 +41,8 @@ StoreProxy::StoreProxy(StoreWorker& worker, ShelfReservation& reservation,
       reservation_(reservation),
       environment_(std::move(environment)),
       task_runner_(std::bind_front(&WorkerLoop::post_to_worker, &loop_),
-                   std::bind_front(&StoreProxy::post_to_pool_loop, this)) {
+                   std::bind_front(&StoreProxy::post_to_pool_loop, this)),
+      status_(std::make_shared<PublishedStatus>()) {
   loop_.post_to_worker([this, epoch = reservation.get_epoch()] { create_backend(epoch); });
   handle_disk_state_change();
 }
@@ -55,7 +62,11 @@ void StoreProxy::close() {
 
 void StoreProxy::create_backend(Epoch epoch) {
   DelegatedSessions::Callbacks callbacks{
-      .on_disk_state_change = [this] { backend_->store->handle_disk_state_change(); },
+      .on_disk_state_change =
+          [this] {
+            backend_->store->handle_disk_state_change();
+            publish_status();
+          },
       .on_session_failure =
           [this](size_t shelf_index, uint64_t token, const Error& cause) {
             post_to_pool_loop([=, this] { reservation_.end_session(shelf_index, token, cause); });
@@ -98,11 +109,43 @@ Task<T> StoreProxy::run_task(std::function<Task<T>(LogStore&)> start_task) {
       [this, start_task = std::move(start_task)] { return start_task(*backend_->store); });
 }
 
-template <std::invocable<LogStore&> Function>
-auto StoreProxy::call_store(Function function) const {
-  std::invoke_result_t<Function, LogStore&> result;
-  loop_.run_on_worker([&] { result = std::invoke(function, *backend_->store); });
-  return result;
+std::shared_ptr<const StoreProxy::PublishedStatus> StoreProxy::collect_status() {
+  LogStore& store = *backend_->store;
+  return std::make_shared<PublishedStatus>(
+      PublishedStatus{.sequence_number = ++backend_->status_count,
+                      .degraded_bytes = store.get_usage().degraded_bytes,
+                      .checkpoint_obstacle = store.get_checkpoint_obstacle(),
+                      .redundancy = store.get_disk_manager().get_redundancy_status(),
+                      .losses = store.get_loss_report()});
+}
+
+void StoreProxy::publish_status() {
+  if (!backend_->status_timer) return;
+  post_to_pool_loop([this, status = collect_status()] { set_status(status); });
+  backend_->status_timer->start(kStatusInterval);
+}
+
+void StoreProxy::set_status(std::shared_ptr<const PublishedStatus> status) {
+  if (status->sequence_number > status_->sequence_number) status_ = std::move(status);
+}
+
+template <typename T>
+Task<WithMap<T>> StoreProxy::publish_state_after(Task<T> task) {
+  T result = co_await task;
+  if (result && !backend_->status_timer) {
+    backend_->status_timer = loop_.get_runtime().create_timer([this] { publish_status(); });
+  }
+  publish_status();
+  co_return WithMap<T>(std::move(result), backend_->store->get_latest_map());
+}
+
+void StoreProxy::run_disk_command(absl::FunctionRef<void(DiskManager&)> command) {
+  std::shared_ptr<const PublishedStatus> status;
+  loop_.run_on_worker([&] {
+    command(backend_->store->get_disk_manager());
+    status = collect_status();
+  });
+  set_status(std::move(status));
 }
 
 Task<> StoreProxy::commit_root(std::string root) {
@@ -119,7 +162,7 @@ Task<> StoreProxy::commit_root(std::string root) {
 
 Task<Status> StoreProxy::open(std::string root) {
   const auto task = run_task<WithMap<Status>>(
-      [root](LogStore& store) { return attach_latest_map(store, store.open(root)); });
+      [this, root](LogStore& store) { return publish_state_after(store.open(root)); });
   WithMap<Status> result = co_await task;
   confirmed_map_ = std::move(result.second);
   co_return result.first;
@@ -129,13 +172,13 @@ Task<Result<Bytes>> StoreProxy::read_metadata() {
   return run_task<Result<Bytes>>(&LogStore::read_metadata);
 }
 
-void StoreProxy::read_blocks(BlockRange range, MutableByteSpan destination,
-                             Callback<Status> on_complete) {
-  loop_.post_to_worker(
-      [this, range, destination, on_result = bind_to_pool_loop(std::move(on_complete))]() mutable {
-        loop_.get_runtime().request_polling();
-        backend_->store->read_blocks(range, destination, std::move(on_result));
-      });
+void StoreProxy::read_sectors(BlockRange range, SectorMasks unneeded_sectors,
+                              MutableByteSpan destination, Callback<Status> on_complete) {
+  loop_.post_to_worker([this, range, unneeded = std::move(unneeded_sectors), destination,
+                        on_result = bind_to_pool_loop(std::move(on_complete))]() mutable {
+    loop_.get_runtime().request_polling();
+    backend_->store->read_sectors(range, std::move(unneeded), destination, std::move(on_result));
+  });
 }
 
 Task<Result<std::vector<BlockRange>>> StoreProxy::find_allocated_ranges(BlockRange range) {
@@ -149,8 +192,8 @@ Task<Result<VolumeDifference>> StoreProxy::compare_volumes(BlockRange range, Vol
 }
 
 Task<Result<std::string>> StoreProxy::write_checkpoint(const CheckpointBatch& batch) {
-  const auto task = run_task<WithMap<Result<std::string>>>([&batch](LogStore& store) {
-    return attach_latest_map(store, store.write_checkpoint(batch));
+  const auto task = run_task<WithMap<Result<std::string>>>([this, &batch](LogStore& store) {
+    return publish_state_after(store.write_checkpoint(batch));
   });
   WithMap<Result<std::string>> result = co_await task;
   unconfirmed_map_ = std::move(result.second);
@@ -176,23 +219,24 @@ uint64_t StoreProxy::get_volume_used_bytes(VolumeId volume_id) const {
   return confirmed_map_.get_mapped_blocks(volume_id) * kBlockSize;
 }
 
-StoreUsage StoreProxy::get_usage() const { return call_store(&LogStore::get_usage); }
-
-std::string StoreProxy::get_checkpoint_obstacle() const {
-  return call_store(&LogStore::get_checkpoint_obstacle);
+StoreUsage StoreProxy::get_usage() const {
+  return {.used_bytes = get_used_bytes(), .degraded_bytes = status_->degraded_bytes};
 }
 
-proto::RedundancyStatus StoreProxy::get_redundancy_status() const {
-  return call_store(
-      [](LogStore& store) { return store.get_disk_manager().get_redundancy_status(); });
-}
+std::string StoreProxy::get_checkpoint_obstacle() const { return status_->checkpoint_obstacle; }
+
+std::shared_ptr<const LossReport> StoreProxy::get_loss_report() const { return status_->losses; }
+
+proto::RedundancyStatus StoreProxy::get_redundancy_status() const { return status_->redundancy; }
 
 Status StoreProxy::fail_disk(DiskAddress disk) {
-  return call_store([disk](LogStore& store) { return store.get_disk_manager().fail_disk(disk); });
+  Status status;
+  run_disk_command([&](DiskManager& disks) { status = disks.fail_disk(disk); });
+  return status;
 }
 
 void StoreProxy::start_scrub() {
-  loop_.run_on_worker([this] { backend_->store->get_disk_manager().start_scrub(); });
+  run_disk_command([](DiskManager& disks) { disks.start_scrub(); });
 }
 
 }  // namespace pairstore

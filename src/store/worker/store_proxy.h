@@ -12,7 +12,8 @@ class LogStore;
 
 // A Store for a pool's event loop that runs a LogStore on the StoreWorker, so that checkpoints,
 // garbage collection and disk reads take no time from the hosts' requests. Calls keep their order.
-// The methods that only serve operators block until the worker has answered.
+// Status queries return what the worker last published: it does so after each checkpoint and each
+// change of a disk's state, and periodically. Only an operator's disk commands wait for the worker.
 class StoreProxy final : public Store, private DiskManager {
  public:
   // environment.disks is reservation. The environment's callbacks run on the pool's event loop.
@@ -28,8 +29,8 @@ class StoreProxy final : public Store, private DiskManager {
 
   Task<Status> open(std::string root) override;
   Task<Result<Bytes>> read_metadata() override;
-  void read_blocks(BlockRange range, MutableByteSpan destination,
-                   Callback<Status> on_complete) override;
+  void read_sectors(BlockRange range, SectorMasks unneeded_sectors, MutableByteSpan destination,
+                    Callback<Status> on_complete) override;
   Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
   Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
@@ -40,10 +41,12 @@ class StoreProxy final : public Store, private DiskManager {
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const override;
   [[nodiscard]] StoreUsage get_usage() const override;
   [[nodiscard]] std::string get_checkpoint_obstacle() const override;
+  [[nodiscard]] std::shared_ptr<const LossReport> get_loss_report() const override;
   DiskManager& get_disk_manager() override { return *this; }
 
  private:
   struct Backend;
+  struct PublishedStatus;
 
   [[nodiscard]] proto::RedundancyStatus get_redundancy_status() const override;
   Status fail_disk(DiskAddress disk) override;
@@ -56,14 +59,18 @@ class StoreProxy final : public Store, private DiskManager {
   template <typename T>
   Task<T> run_task(std::function<Task<T>(LogStore&)> start_task);
 
-  // Returns the result of function, which is called with the store on the worker.
-  template <std::invocable<LogStore&> Function>
-  auto call_store(Function function) const;
+  // Blocks until the worker has run command, and makes its effect visible in status_.
+  void run_disk_command(absl::FunctionRef<void(DiskManager&)> command);
+  void set_status(std::shared_ptr<const PublishedStatus> status);
 
   // These run on the worker.
   void create_backend(Epoch epoch);
   void post_to_pool_loop(Callback<> callback) const;
   Task<> commit_root(std::string root);
+  std::shared_ptr<const PublishedStatus> collect_status();
+  void publish_status();
+  template <typename T>
+  Task<std::pair<T, BlockMapState>> publish_state_after(Task<T> task);
 
   StoreWorker& worker_;
   WorkerLoop& loop_;
@@ -75,6 +82,7 @@ class StoreProxy final : public Store, private DiskManager {
   // Copies of the store's, so that the used space changes at the moment of confirm_checkpoint().
   BlockMapState confirmed_map_;
   BlockMapState unconfirmed_map_;
+  std::shared_ptr<const PublishedStatus> status_;
   Task<> commit_task_;
 };
 
