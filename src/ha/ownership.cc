@@ -53,10 +53,14 @@ void Ownership::start_serving(ReplySink& reply_sink) {
       node_, mailbox_,
       Replicator::Callbacks{.on_progress = [this] { handle_replication_progress(); },
                             .on_mirror_loss = [this] { request_checkpoint(); }});
+  proto::PoolLifetime lifetime;
+  lifetime.set_data_generation(mailbox_.get_record().data_generation());
+  lifetime.set_seed(node_.runtime.generate_uuid().to_bytes());
   server_ = std::make_unique<PoolServer>(PoolServer::Dependencies{
       .clock = node_.runtime,
       .pool = node_.pool,
       .epoch = get_epoch(),
+      .lifetime = lifetime,
       .key = get_pool_key(node_, mailbox_.get_record()).value(),
       .state = node_.replica.state,
       .store = *store_,

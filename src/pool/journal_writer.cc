@@ -10,17 +10,19 @@ constexpr uint64_t kGenerationsPerRing = 16;
 constexpr uint64_t kMaxGenerationSize = 32 * kMiB;
 // Bounds the generations that volume operations end early.
 constexpr uint64_t kMaxExtraGenerationCount = 48;
-// For the boundary, result and session expiry records that can accompany a request's record.
+// For the boundary, lifetime, result and session expiry records that can accompany a request's
+// record.
 constexpr uint64_t kReservedBytes = kBlockSize;
 
 }  // namespace
 
 JournalWriter::JournalWriter(PoolState& state, Replication& replication, Epoch epoch,
-                             Callback<> on_seal)
+                             proto::PoolLifetime lifetime, Callback<> on_seal)
     : state_(state),
       ring_(state.get_ring()),
       replication_(replication),
       epoch_(epoch),
+      lifetime_(std::move(lifetime)),
       generation_size_(std::min(ring_.get_capacity() / kGenerationsPerRing, kMaxGenerationSize)),
       on_seal_(std::move(on_seal)) {}
 
@@ -57,10 +59,22 @@ Status JournalWriter::append_command(RecordHeader header, const proto::JournalCo
     std::ignore = append_record(header, [](MutableByteSpan /*payload*/) {});
     return status;
   }
+  begin_lifetime();
   if (state_.is_volume_operation(command.host_command()) &&
       state_.get_generations().back().index.has_data()) {
     seal_generation();
   }
+  return append_encoded_command(header, encoding);
+}
+
+void JournalWriter::begin_lifetime() {
+  if (state_.get_catalog().is_in_lifetime(lifetime_.data_generation())) return;
+  proto::JournalCommand command;
+  *command.mutable_begin_lifetime() = lifetime_;
+  PAIRSTORE_CHECK(append_encoded_command({}, command.SerializeAsString()));
+}
+
+Status JournalWriter::append_encoded_command(RecordHeader header, const std::string& encoding) {
   header.type = RecordType::kCommand;
   header.length = static_cast<uint32_t>(encoding.size());
   return append_record(

@@ -9,7 +9,8 @@ namespace pairstore {
 // generation when it has reached the size of a checkpoint.
 class JournalWriter {
  public:
-  JournalWriter(PoolState& state, Replication& replication, Epoch epoch, Callback<> on_seal);
+  JournalWriter(PoolState& state, Replication& replication, Epoch epoch,
+                proto::PoolLifetime lifetime, Callback<> on_seal);
 
   // The space that requests may still use.
   [[nodiscard]] uint64_t get_available_bytes() const;
@@ -20,10 +21,15 @@ class JournalWriter {
   Status append_record(RecordHeader header, absl::FunctionRef<void(MutableByteSpan)> fill_payload);
   Status append_command(RecordHeader header, const proto::JournalCommand& command);
 
+  // Journals the lifetime unless the pool is in it already. Every command does this first.
+  // Requires has_space().
+  void begin_lifetime();
+
   // Requires that no sealed generation exists.
   void seal_generation();
 
  private:
+  Status append_encoded_command(RecordHeader header, const std::string& encoding);
   // Lets the mirror and a replay compare their result of the last command with this one.
   void append_command_result(const Status& result);
 
@@ -31,6 +37,7 @@ class JournalWriter {
   JournalRing& ring_;
   Replication& replication_;
   Epoch epoch_;
+  proto::PoolLifetime lifetime_;
   uint64_t generation_size_;
   Callback<> on_seal_;
 };

@@ -9,7 +9,7 @@ PoolServer::PoolServer(Dependencies dependencies)
       cipher_(dependencies.key),
       replies_(dependencies.replication, dependencies.reply_sink),
       writer_(dependencies.state, dependencies.replication, dependencies.epoch,
-              [this] { checkpointer_.handle_seal(); }),
+              dependencies.lifetime, [this] { checkpointer_.handle_seal(); }),
       checkpointer_({.clock = dependencies.clock,
                      .state = dependencies.state,
                      .writer = writer_,
@@ -42,7 +42,10 @@ PoolServer::PoolServer(Dependencies dependencies)
                   .exports = exports_,
                   .read_path = read_path_,
                   .write_path = write_path_,
-                  .replies = replies_}) {}
+                  .replies = replies_}) {
+  // A query journals nothing, and must report the content IDs that follow a data loss.
+  if (!state_.get_catalog().get_volumes().empty() && writer_.has_space(0)) writer_.begin_lifetime();
+}
 
 Status PoolServer::validate_request(const HostRequest& request, ByteSpan payload) {
   const bool is_in_window =

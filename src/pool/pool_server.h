@@ -14,6 +14,7 @@ class PoolServer {
     Clock& clock;
     PoolLocator pool;
     Epoch epoch;
+    proto::PoolLifetime lifetime;  // Takes effect in a new, upgraded or rolled-back pool.
     std::optional<PoolKey> key;
     PoolState& state;
     Store& store;

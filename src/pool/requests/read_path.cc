@@ -96,6 +96,8 @@ proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,
   proto::VolumeInfo info;
   info.set_id(volume.id());
   info.set_name(volume.name());
+  *info.mutable_identity() = get_identity(volume);
+  info.set_writer_change_count(access.describe_volume(volume.id()).writer_change_count());
   info.set_snapshot_unix_time(volume.snapshot_unix_time());
   *info.mutable_limits() = volume.limits();
   info.set_size_bytes(volume.size_bytes());
