@@ -35,12 +35,14 @@ proto::ControllerConfiguration describe_configuration(const PoolLocator& pool) {
 
 }  // namespace
 
-AdminService::AdminService(Coordinator& coordinator, const LoadMeter& load, const EventLog& events,
-                           PoolNodeOptions options)
-    : coordinator_(coordinator),
-      load_(load),
-      events_(events),
-      options_(std::move(options)),
+AdminService::AdminService(const Dependencies& dependencies)
+    : clock_(dependencies.clock),
+      coordinator_(dependencies.coordinator),
+      router_(dependencies.router),
+      relays_(dependencies.relays),
+      load_(dependencies.load),
+      events_(dependencies.events),
+      options_(dependencies.options),
       configuration_(describe_configuration(options_.pool)) {}
 
 void AdminService::add_connection(std::unique_ptr<Connection> connection) {
@@ -63,6 +65,10 @@ void AdminService::add_connection(std::unique_ptr<Connection> connection) {
 proto::PoolStatus AdminService::get_status() const {
   proto::PoolStatus status = coordinator_.get_status();
   *status.mutable_load() = load_.get_load();
+  status.set_relay_count(relays_.get_relay_count());
+  for (proto::HostPathStatus& host : router_.get_paths().describe_hosts()) {
+    *status.add_hosts() = std::move(host);
+  }
   status.set_core_count(options_.core_count);
   status.set_incarnation(options_.incarnation);
   *status.mutable_configuration() = configuration_;
@@ -83,6 +89,18 @@ Task<> AdminService::answer_request(Connection& connection, proto::AdminRequest 
   connection.send_message(FrameType::kAdminReply, reply);
 }
 
+// The partner learns of a new session, or after a restart of every session, from the host's next
+// keepalive. That delay must not look like a missing path.
+Task<> AdminService::wait_for_host_paths() {
+  const Settings::Detection& detection = options_.pool.get_settings().detection;
+  const TimePoint deadline = clock_.get_time() + detection.host_timeout;
+  router_.update_paths();
+  while (router_.is_serving() && clock_.get_time() < deadline &&
+         !router_.get_paths().list_hosts_without_partner().empty()) {
+    co_await sleep_for(clock_, detection.heartbeat_interval);
+  }
+}
+
 Task<Result<std::string>> AdminService::execute_request(const proto::AdminRequest& request) {
   Status status;
   switch (request.operation_case()) {
@@ -90,6 +108,7 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
     case proto::AdminRequest::kGetEvents:
       break;
     case proto::AdminRequest::kHandOver:
+      co_await wait_for_host_paths();
       status = co_await coordinator_.hand_over();
       break;
     case proto::AdminRequest::kTakeOver: {

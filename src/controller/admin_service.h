@@ -4,6 +4,8 @@
 
 #include "controller/load_meter.h"
 #include "controller/pool_node.h"
+#include "frontend/native/relay_service.h"
+#include "frontend/request_router.h"
 #include "ha/coordinator.h"
 #include "telemetry/events/event_log.h"
 
@@ -12,8 +14,17 @@ namespace pairstore {
 // Answers the operator requests of admin.proto.
 class AdminService {
  public:
-  AdminService(Coordinator& coordinator, const LoadMeter& load, const EventLog& events,
-               PoolNodeOptions options);
+  struct Dependencies {
+    Clock& clock;
+    Coordinator& coordinator;
+    RequestRouter& router;
+    const RelayService& relays;
+    const LoadMeter& load;
+    const EventLog& events;
+    const PoolNodeOptions& options;
+  };
+
+  explicit AdminService(const Dependencies& dependencies);
 
   void add_connection(std::unique_ptr<Connection> connection);
   [[nodiscard]] proto::PoolStatus get_status() const;
@@ -27,8 +38,12 @@ class AdminService {
   Task<> answer_request(Connection& connection, proto::AdminRequest request);
   // Returns the reply's message.
   Task<Result<std::string>> execute_request(const proto::AdminRequest& request);
+  Task<> wait_for_host_paths();
 
+  Clock& clock_;
   Coordinator& coordinator_;
+  RequestRouter& router_;
+  const RelayService& relays_;
   const LoadMeter& load_;
   const EventLog& events_;
   PoolNodeOptions options_;

@@ -2,8 +2,9 @@
 
 #include "base/audit.h"
 #include "controller/admin_service.h"
-#include "controller/combined_front_end.h"
 #include "frontend/native/host_service.h"
+#include "frontend/nvme/target.h"
+#include "frontend/request_router.h"
 #include "protocol/endpoints.h"
 
 namespace pairstore {
@@ -20,9 +21,14 @@ class Services {
         connection_limiter_(options.pool.get_settings().connections),
         events_(options.get_unix_time),
         load_(runtime, options.get_busy_time),
-        hosts_(runtime, options.pool),
-        nvme_target_(runtime, options.pool, options.controller_index),
-        front_end_(hosts_, nvme_target_, load_),
+        router_(runtime, options.pool,
+                {.on_reply =
+                     [this](const RequestContext& context, bool is_error) {
+                       load_.record_reply(context.request, context.arrival_time, is_error);
+                     },
+                 .find_partner_status = [this] { return find_partner_status(); }}),
+        hosts_(runtime, options.pool, router_),
+        nvme_target_(runtime, options.pool, options.controller_index, router_),
         store_worker_(std::move(worker), options.pool),
         coordinator_({.runtime = runtime,
                       .link_network = link_network,
@@ -32,9 +38,21 @@ class Services {
                       .master_key = options.master_key,
                       .journal = journal,
                       .store_worker = store_worker_,
-                      .hosts = front_end_,
+                      .hosts = router_,
                       .events = events_}),
-        admin_(coordinator_, load_, events_, options) {}
+        admin_({.clock = runtime,
+                .coordinator = coordinator_,
+                .router = router_,
+                .relays = hosts_.get_relays(),
+                .load = load_,
+                .events = events_,
+                .options = options}) {
+    router_.add_front_end(hosts_);
+    router_.add_front_end(nvme_target_);
+  }
+  Services(const Services&) = delete;
+  Services& operator=(const Services&) = delete;
+  ~Services() { router_.detach_pool(); }
 
   Status listen(Runtime& runtime, Network& network, const Endpoint& endpoint, bool is_link) {
     auto listener = listen_for_connections(
@@ -52,6 +70,12 @@ class Services {
   [[nodiscard]] proto::PoolStatus get_status() const { return admin_.get_status(); }
 
  private:
+  const proto::PeerStatus* find_partner_status() {
+    const PartnerMonitor& partner = coordinator_.get_partner();
+    const auto& status = partner.get_status();
+    return status && !partner.get_alert() ? &*status : nullptr;
+  }
+
   void accept_connection(Service service, bool is_link, std::unique_ptr<Connection> connection) {
     PartnerMonitor& partner = coordinator_.get_partner();
     if (service == Service::kHost || (service == Service::kRelay && !is_link)) {
@@ -99,9 +123,9 @@ class Services {
   ConnectionLimiter connection_limiter_;
   EventLog events_;
   LoadMeter load_;
+  RequestRouter router_;
   HostService hosts_;
   nvme::Target nvme_target_;
-  CombinedFrontEnd front_end_;
   StoreWorker store_worker_;
   Coordinator coordinator_;
   AdminService admin_;

@@ -4,7 +4,7 @@
 
 namespace pairstore {
 
-// Bounds the memory of a front end's requests and replies. The front end stops reading from a
+// Bounds the memory of the requests and replies of all front ends. A front end stops reading from a
 // connection that is over the limit.
 class FlowControl {
  public:

@@ -17,7 +17,7 @@ Logger make_pool_logger(const Coordinator::Options& options) {
 
 Coordinator::Coordinator(const Options& options)
     : logger_(make_pool_logger(options)),
-      replica_(options.journal),
+      replica_(options.journal, options.pool),
       shelves_(
           connect_to_shelves(options.runtime, options.pool, logger_.make_event_logger("shelf"))),
       partner_(options.runtime, options.link_network, options.pool, 1 - options.controller_index,
@@ -160,8 +160,7 @@ proto::PeerStatus Coordinator::get_peer_status() const {
   proto::PeerStatus status;
   status.set_incarnation(node_.incarnation);
   status.set_record_epoch(get_record().epoch());
-  status.set_host_count(hosts_.get_host_count());
-  status.set_relay_count(hosts_.get_relay_count());
+  status.set_host_paths(hosts_.get_paths().get_encoded_paths());
   if (ownership_) {
     status.set_role(is_serving() ? proto::PeerStatus::ROLE_SERVING
                                  : proto::PeerStatus::ROLE_TAKING_POOL);

@@ -30,6 +30,7 @@ class Coordinator {
 
   [[nodiscard]] PartnerMonitor& get_partner() { return partner_; }
   // The newest record that this controller has read or written.
+  // The newest that this controller has seen. Its epoch is 0 if there is none.
   [[nodiscard]] const proto::MailboxRecord& get_record() const;
   void add_mirror_connection(std::unique_ptr<Connection> connection);
 

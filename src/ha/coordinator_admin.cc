@@ -28,7 +28,6 @@ proto::PoolStatus Coordinator::get_status() const {
   status.set_journal_size_bytes(replica_.get_ring().get_capacity());
   status.set_is_link_up(partner_.get_status() && !partner_.get_alert());
   status.set_is_partner_watchdog_up(partner_.is_watchdog_up());
-  status.set_relay_count(hosts_.get_relay_count());
   status.set_session_count(node_.replica.state.get_sessions().get_session_count());
   if (!is_serving()) {
     status.set_takeover_obstacle(get_message(standby_.get_readiness()));

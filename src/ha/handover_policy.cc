@@ -1,6 +1,7 @@
 #include "ha/handover_policy.h"
 
 #include "base/test_hooks.h"
+#include "protocol/host_paths.h"
 
 namespace pairstore {
 namespace {
@@ -38,6 +39,19 @@ void HandoverPolicy::handle_handover() {
 }
 
 Status HandoverPolicy::check_vetoes(Ownership& ownership) const {
+  if (Status status = check_partner(ownership); !status) return status;
+  return check_host_paths();
+}
+
+Status HandoverPolicy::check_host_paths() const {
+  const std::vector<std::string> names = hosts_.get_paths().list_hosts_without_partner();
+  if (names.empty()) return {};
+  record_probe("handover.host_veto");
+  return std::unexpected(make_missing_path_error(names, node_.get_partner_name(),
+                                                 !hosts_.get_paths().is_partner_reached()));
+}
+
+Status HandoverPolicy::check_partner(Ownership& ownership) const {
   const std::string& partner_name = node_.get_partner_name();
   if (const auto alert = node_.partner.get_alert()) {
     return make_error(ErrorCode::kUnavailable, "{} is down: {}", partner_name, *alert);
@@ -65,24 +79,27 @@ Status HandoverPolicy::check_vetoes(Ownership& ownership) const {
     }
     ++shelf_index;
   }
-  if (partner->host_count() == 0 && hosts_.get_host_count() > 0) {
-    return make_error(ErrorCode::kUnavailable, "none of the attached hosts reaches {}",
-                      partner_name);
-  }
   return {};
 }
 
 std::optional<std::string> HandoverPolicy::find_handover_reason(Ownership& ownership) {
   const Settings& settings = node_.get_settings();
   const TimePoint now = node_.runtime.get_time();
-  const auto& partner = node_.partner.get_status();
-  const bool is_allowed = check_vetoes(ownership).has_value();
-  const Duration stable_duration = without_veto_.update(is_allowed, now);
-  const bool are_all_hosts_relayed =
-      is_allowed && partner && partner->relay_count() > 0 && hosts_.get_host_count() == 0;
-  if (without_hosts_.update(are_all_hosts_relayed, now) > settings.detection.peer_timeout) {
+  const PathTable& paths = hosts_.get_paths();
+  const bool is_partner_ready = check_partner(ownership).has_value();
+  // Hosts come and go, and each has one path at first, so they do not restart the stable period.
+  const Duration stable_duration = without_veto_.update(is_partner_ready, now);
+  const bool is_allowed = is_partner_ready && check_host_paths();
+  const Duration cut_off_duration =
+      without_hosts_.update(is_allowed && paths.are_all_hosts_cut_off(), now);
+  if (!is_allowed) return std::nullopt;
+  if (cut_off_duration > settings.detection.peer_timeout) {
     record_probe("handover.hosts_cut_off");
     return "no host reaches this controller directly";
+  }
+  if (const auto host_name = paths.find_stalled_host()) {
+    record_probe("handover.host_stalled");
+    return fmt::format("host '{}' reaches only {}", *host_name, node_.get_partner_name());
   }
   if (!node_.is_home_owner() && settings.giveback.automatic &&
       !ownership.get_mailbox().get_record().is_giveback_manual() &&

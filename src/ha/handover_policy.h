@@ -26,6 +26,9 @@ class HandoverPolicy {
   bool should_abandon_pool(Ownership& ownership);
 
  private:
+  [[nodiscard]] Status check_partner(Ownership& ownership) const;
+  [[nodiscard]] Status check_host_paths() const;
+
   // Tracks for how long a condition has held without interruption.
   class ConditionTimer {
    public:

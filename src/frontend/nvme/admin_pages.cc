@@ -50,7 +50,7 @@ void set_io_controller_fields(Page& page) {
   page.set_field<uint8_t>(513, 0x44);                 // CQES: 16 bytes.
   page.set_field<uint32_t>(516, kAllNamespaces - 1);  // NN: volume IDs are never reused.
   page.set_field<uint16_t>(520, 0b1100);              // ONCS: Dataset Management, Write Zeroes.
-  page.set_field<uint32_t>(540, kMaxVolumeCount);     // MNAN
+  page.set_field<uint32_t>(540, kMaxMappedVolumeCount);  // MNAN
   // AWUN and AWUPF: a write is one journal record.
   page.set_field<uint16_t>(526, (kMaxTransferSize / kSectorSize) - 1);
   page.set_field<uint16_t>(528, (kMaxTransferSize / kSectorSize) - 1);

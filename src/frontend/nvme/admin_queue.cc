@@ -7,7 +7,6 @@ namespace {
 
 // The NVM command set, a ready timeout of 7.5 s, contiguous queues, and the largest queue.
 constexpr uint64_t kCapabilities = 1ULL << 37U | 15U << 24U | 1U << 16U | (kMaxQueueSize - 1U);
-constexpr uint32_t kShutdownRequestMask = 3U << 14U;
 constexpr uint32_t kShutdownCompleteStatus = 2U << 2U;
 constexpr uint32_t kAnaGroupsOnlyFlag = 1U << 8U;
 
@@ -38,7 +37,7 @@ void AdminQueue::set_namespaces(NamespaceMap namespaces) {
   namespaces_ = std::move(namespaces);
   if (changed_ids.empty() || !is_enabled()) return;
   // The log page cannot list that many anyway.
-  if (changed_ids_.size() < kMaxVolumeCount) changed_ids_.merge(changed_ids);
+  if (changed_ids_.size() < kMaxMappedVolumeCount) changed_ids_.merge(changed_ids);
   report_event(kNamespaceEvent);
 }
 
@@ -89,8 +88,7 @@ Response AdminQueue::get_property(const Command& command) const {
     case Property::kConfiguration:
       return {.result = configuration_};
     case Property::kStatus:
-      const bool is_shut_down = (configuration_ & kShutdownRequestMask) != 0;
-      return {.result = (is_enabled() ? 1U : 0U) | (is_shut_down ? kShutdownCompleteStatus : 0U)};
+      return {.result = (is_enabled() ? 1U : 0U) | (is_shut_down() ? kShutdownCompleteStatus : 0U)};
   }
   return {.status = StatusCode::kInvalidField};
 }
@@ -116,7 +114,7 @@ Response AdminQueue::get_identify_page(const Command& command) {
   switch (type) {
     case IdentifyType::kNamespace:
       // Linux applies the size that any path reports, so an old one would shrink the device.
-      if (volume != nullptr && subsystem_.state == nullptr) {
+      if (volume != nullptr && !subsystem_.view) {
         unidentified_ids_.insert(volume_id);
         return {.status = StatusCode::kInternalPathError};
       }
@@ -156,7 +154,7 @@ std::optional<Bytes> AdminQueue::read_log(const Command& command) {
     case LogPage::kAna:
       return encode_ana_log(
           (command.dword10 & kAnaGroupsOnlyFlag) != 0 ? NamespaceMap() : namespaces_,
-          subsystem_.server != nullptr, subsystem_.ana_change_count);
+          subsystem_.port.is_serving(), subsystem_.ana_change_count);
     case LogPage::kChangedNamespaces:
       return encode_changed_namespaces(std::exchange(changed_ids_, {}));
     case LogPage::kErrors:

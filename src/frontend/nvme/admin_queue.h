@@ -31,12 +31,15 @@ class AdminQueue {
     return ((pending_events_ | unacknowledged_events_) & event.mask) == 0;
   }
   [[nodiscard]] bool is_enabled() const { return (configuration_ & 1U) != 0; }
+  [[nodiscard]] bool is_shut_down() const { return (configuration_ & kShutdownRequestMask) != 0; }
   // Zero if the host sends no Keep Alive commands.
   [[nodiscard]] Duration get_keep_alive_timeout() const {
     return std::chrono::milliseconds(options_.keep_alive_timeout_ms);
   }
 
  private:
+  static constexpr uint32_t kShutdownRequestMask = 3U << 14U;
+
   Response execute_command(const Command& command);
   [[nodiscard]] Response get_property(const Command& command) const;
   Response set_property(const Command& command);

@@ -1,13 +1,15 @@
 #include "frontend/nvme/association.h"
 
 #include "frontend/nvme/io_commands.h"
-#include "frontend/refusal_audit.h"
 
 namespace pairstore::nvme {
 namespace {
 
 // The keep-alive timeout only frees resources here, so a host that stalls keeps its paths.
 constexpr Duration kKeepAliveGracePeriod = std::chrono::seconds(10);
+
+// Each session of a host fences its earlier ones with this name.
+constexpr const char* kInstanceName = "nvme";
 
 // A command that needs several requests.
 struct Batch {
@@ -17,10 +19,9 @@ struct Batch {
 
 }  // namespace
 
-Association::Association(Subsystem& subsystem, uint64_t id, std::optional<HostIdentity> host,
-                         Queue& admin_queue, const AdminQueue::Options& options)
+Association::Association(Subsystem& subsystem, std::optional<HostIdentity> host, Queue& admin_queue,
+                         const AdminQueue::Options& options)
     : subsystem_(subsystem),
-      id_(id),
       controller_id_(options.controller_id),
       host_(std::move(host)),
       admin_queue_(admin_queue),
@@ -33,7 +34,7 @@ bool Association::can_attach(uint16_t queue_id) const {
 void Association::attach_queue(Queue& queue) {
   queue.is_attached = true;
   if (&queue == &admin_queue_) {
-    handle_state_change();
+    handle_view_change();
     return;
   }
   queue.connection->allow_io_transfers();
@@ -85,24 +86,15 @@ void Association::handle_io_command(Queue& queue, const Command& command, ByteSp
   }
 }
 
-void Association::handle_reply(const HostRequest& request, const Result<ByteSpan>& result) {
-  if (!result && host_) {
-    audit_refusal(subsystem_.pool.get_pool().name, host_->get_principal(), request, result.error());
-  }
-  if (session_) session_->handle_reply(request, result);
-}
-
 void Association::open_session() {
-  if (session_ || !host_ || subsystem_.server == nullptr) return;
+  if (session_ || !host_ || !subsystem_.port.is_serving()) return;
   proto::OpenSession identity;
-  identity.set_instance_name(kNvmeInstanceName);
+  identity.set_instance_name(kInstanceName);
   identity.set_incarnation(subsystem_.runtime.generate_random());
   session_ = std::make_unique<PoolSession>(
       PoolSession::Options{.clock = subsystem_.runtime,
-                           .server = *subsystem_.server,
-                           .flow_control = subsystem_.flow_control,
-                           .connection_id = id_,
-                           .credential_id = host_->credential_id,
+                           .port = subsystem_.port,
+                           .principal = host_->get_principal(),
                            .identity = identity,
                            .on_change = [this] { update_io_flow_control(); },
                            .on_failure = [this](const Error& error) { close(error.message); }});
@@ -111,11 +103,11 @@ void Association::open_session() {
 
 void Association::update_flow_control(Queue& queue) const {
   const bool waits_for_session = queue.is_attached && &queue != &admin_queue_ &&
-                                 subsystem_.server != nullptr &&
+                                 subsystem_.port.is_serving() &&
                                  (!session_ || !session_->can_submit());
   queue.connection->set_reading_paused(
-      waits_for_session || subsystem_.flow_control.is_over_limit(
-                               queue.held_bytes + queue.connection->get_queued_bytes()));
+      waits_for_session ||
+      subsystem_.port.is_over_limit(queue.held_bytes + queue.connection->get_queued_bytes()));
 }
 
 void Association::update_io_flow_control() {
@@ -130,10 +122,11 @@ void Association::handle_ana_change() {
   admin_.report_event(kAnaEvent);
 }
 
-void Association::handle_state_change() {
-  if (!host_ || subsystem_.state == nullptr) return;
-  if (find_host(*subsystem_.state, host_->nqn) == host_) {
-    admin_.set_namespaces(list_namespaces(*subsystem_.state, *host_));
+void Association::handle_view_change() {
+  if (!host_ || !subsystem_.view) return;
+  const HostView* host = find_host(*subsystem_.view, host_->nqn);
+  if (host != nullptr && get_host_identity(*host) == host_) {
+    admin_.set_namespaces(host->volumes);
   } else {
     close("the host was removed, or its credential has changed");
   }
@@ -167,7 +160,7 @@ void Association::release_unused_session() {
 }
 
 bool Association::is_host_active() const {
-  return !io_queues_.empty() && !has_missed_keep_alive(Duration::zero());
+  return !io_queues_.empty() && !is_shut_down() && !has_missed_keep_alive(Duration::zero());
 }
 
 bool Association::has_missed_keep_alive(Duration grace_period) const {

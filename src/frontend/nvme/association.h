@@ -2,7 +2,7 @@
 
 #include "frontend/nvme/admin_queue.h"
 #include "frontend/nvme/authenticator.h"
-#include "frontend/nvme/pool_session.h"
+#include "frontend/pool_session.h"
 #include "runtime/periodic_timer.h"
 
 namespace pairstore::nvme {
@@ -27,21 +27,20 @@ struct Queue {
 class Association {
  public:
   // host is absent for the discovery subsystem.
-  Association(Subsystem& subsystem, uint64_t id, std::optional<HostIdentity> host,
-              Queue& admin_queue, const AdminQueue::Options& options);
+  Association(Subsystem& subsystem, std::optional<HostIdentity> host, Queue& admin_queue,
+              const AdminQueue::Options& options);
 
   // Returns false if the queue's ID is in use, or the host has not enabled the controller.
   [[nodiscard]] bool can_attach(uint16_t queue_id) const;
   void attach_queue(Queue& queue);
   // Requires an attached queue.
   void handle_command(Queue& queue, const Command& command, ByteSpan data);
-  void handle_reply(const HostRequest& request, const Result<ByteSpan>& result);
   void update_flow_control(Queue& queue) const;
 
-  // Subsystem::server has changed.
+  // This controller has started or stopped serving the pool.
   void handle_ana_change();
-  // The contents of Subsystem::state may have changed.
-  void handle_state_change();
+  // Subsystem::view has changed.
+  void handle_view_change();
   void handle_tick(Duration interval);
 
   // Stops all input and output at once.
@@ -53,11 +52,9 @@ class Association {
 
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] bool is_enabled() const { return admin_.is_enabled(); }
+  [[nodiscard]] bool is_shut_down() const { return admin_.is_shut_down(); }
   // True if the host has I/O queues and has met its keep-alive timeout.
   [[nodiscard]] bool is_host_active() const;
-  [[nodiscard]] bool is_older_than(Duration age) const {
-    return admin_queue_.age.has_exceeded(age);
-  }
   [[nodiscard]] uint16_t get_controller_id() const { return controller_id_; }
   [[nodiscard]] const std::optional<HostIdentity>& get_host() const { return host_; }
 
@@ -68,7 +65,6 @@ class Association {
   [[nodiscard]] bool has_missed_keep_alive(Duration grace_period) const;
 
   Subsystem& subsystem_;
-  uint64_t id_;
   uint16_t controller_id_;
   std::optional<HostIdentity> host_;
   Queue& admin_queue_;

@@ -1,11 +1,9 @@
 // What the pool's state allows an NVMe host to do.
 #pragma once
 
-#include <map>
-
 #include "config/cluster_config.h"
+#include "frontend/access_view.h"
 #include "frontend/nvme/chap_crypto.h"
-#include "pool/state/pool_state.h"
 
 namespace pairstore::nvme {
 
@@ -21,18 +19,12 @@ struct HostIdentity {
   bool operator==(const HostIdentity&) const = default;
 };
 
-struct Namespace {
-  std::string name;
-  uint64_t size_bytes = 0;
-  bool is_read_only = false;
+using Namespace = MappedVolume;
+using NamespaceMap = MappedVolumes;
 
-  bool operator==(const Namespace&) const = default;
-};
-
-using NamespaceMap = std::map<VolumeId, Namespace>;
-
-std::optional<HostIdentity> find_host(const PoolState& state, const std::string& nqn);
+// Returns null if no registered host has the NQN.
+const HostView* find_host(const AccessView& view, const std::string& nqn);
+HostIdentity get_host_identity(const HostView& host);
 ChapSecrets derive_chap_secrets(const ClusterConfig& cluster, const HostIdentity& host);
-NamespaceMap list_namespaces(const PoolState& state, const HostIdentity& host);
 
 }  // namespace pairstore::nvme

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/logger.h"
-#include "frontend/flow_control.h"
-#include "pool/pool_server.h"
+#include "config/cluster_config.h"
+#include "frontend/pool_port.h"
 #include "runtime/runtime.h"
 
 namespace pairstore::nvme {
@@ -12,9 +12,8 @@ struct Subsystem {
   Runtime& runtime;
   PoolLocator pool;
   Logger logger;
-  FlowControl flow_control;
-  const PoolState* state = nullptr;  // Null while this controller's copy may be out of date.
-  PoolServer* server = nullptr;      // Null unless this controller serves the pool.
+  PoolPort& port;
+  std::shared_ptr<const AccessView> view;  // Null while this controller's copy may be out of date.
   uint64_t ana_change_count = 1;
   // Destroys the queues and associations that are closed.
   std::unique_ptr<Timer> cleanup_timer;

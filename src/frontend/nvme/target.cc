@@ -12,8 +12,10 @@ constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxConnectionCount = 4096;
 constexpr ptrdiff_t kMaxAnonymousCount = 128;
 constexpr Duration kMaxAnonymousAge = std::chrono::seconds(30);
-// A younger association may belong to a host that is still connecting to the other controller.
-constexpr Duration kPathSetupTime = std::chrono::seconds(15);
+// Linux's default reconnect delay is 10 s, and its default controller loss timeout 600 s.
+constexpr ProtocolTraits kTraits{.name = "nvme",
+                                 .reconnect_timeout = std::chrono::seconds(15),
+                                 .path_loss_timeout = std::chrono::minutes(10)};
 constexpr uint16_t kControllerIdsPerNode = 0x7000;
 
 std::string parse_nqn(const NqnField& field) {
@@ -32,10 +34,11 @@ bool is_authentication_command(const Command& command) {
 
 }  // namespace
 
-Target::Target(Runtime& runtime, const PoolLocator& pool, size_t controller_index)
+Target::Target(Runtime& runtime, const PoolLocator& pool, size_t controller_index, PoolPort& port)
     : subsystem_{.runtime = runtime,
                  .pool = pool,
                  .logger = Logger(pool.get_pool().name + " nvme"),
+                 .port = port,
                  .cleanup_timer = runtime.create_timer([this] { destroy_closed_connections(); })},
       controller_index_(controller_index),
       nqn_(get_subsystem_nqn(pool)),
@@ -67,65 +70,58 @@ void Target::add_connection(std::unique_ptr<Stream> stream) {
           .on_drain = [this, &queue] { update_flow_control(queue); }});
 }
 
-void Target::set_pool_state(const PoolState* state) {
-  subsystem_.state = state;
-  publish_state();
-}
-
-void Target::start_serving(PoolServer& server, const proto::OwnerAnnouncement& /*announcement*/) {
-  subsystem_.server = &server;
+void Target::handle_serving_start(const proto::OwnerAnnouncement& /*announcement*/) {
+  update_view();
   ++subsystem_.ana_change_count;
   for (auto& [id, association] : associations_) association.handle_ana_change();
 }
 
 // After a handover, every journaled request has been answered, so the others had no effect and the
 // host can retry them. Otherwise their outcome is unknown, which no completion can express.
-void Target::stop_serving(bool is_handover) {
-  subsystem_.server = nullptr;
-  subsystem_.flow_control = {};
+void Target::handle_serving_stop(bool is_handover) {
   ++subsystem_.ana_change_count;
   for (auto& [id, association] : associations_) {
     if (!is_handover) association.close("this controller lost the pool");
     association.handle_ana_change();
   }
-  if (!is_handover) set_pool_state(nullptr);
 }
 
-size_t Target::get_host_count() const {
-  return static_cast<size_t>(
-      std::ranges::count_if(std::views::values(associations_), &Association::is_host_active));
-}
+ProtocolTraits Target::get_traits() const { return kTraits; }
 
-// Nothing is relayed, but these hosts too gain from a handover if none reaches the owner.
-size_t Target::get_relay_count() const {
-  return static_cast<size_t>(
-      std::ranges::count_if(std::views::values(associations_), [](const Association& association) {
-        return association.is_host_active() && association.is_older_than(kPathSetupTime);
-      }));
-}
-
-void Target::send_reply(const RequestContext& context, const Result<ByteSpan>& result,
-                        Lsn /*committed_lsn*/) {
-  subsystem_.flow_control.remove_request(context.request);
-  const auto entry = associations_.find(context.connection_id);
-  if (entry != associations_.end()) entry->second.handle_reply(context.request, result);
+std::vector<HostPath> Target::list_paths() const {
+  std::vector<HostPath> paths;
+  for (const auto& [id, association] : associations_) {
+    if (const auto& host = association.get_host(); host && association.is_host_active()) {
+      paths.push_back({.credential_id = host->credential_id});
+    }
+  }
+  return paths;
 }
 
 void Target::handle_command(Queue& queue, const Command& command, ByteSpan data) {
-  publish_state();  // So that a revocation applies to this command.
+  update_view();  // So that a revocation applies to this command.
   if (queue.connection->is_closed()) return;
   if (queue.is_attached && !is_authentication_command(command)) {
-    Association& association = *queue.association;
-    const bool was_enabled = association.is_enabled();
-    association.handle_command(queue, command, data);
-    // Not at Connect, because a delayed Connect of an abandoned association gets no further.
-    if (!was_enabled && association.is_enabled()) close_other_associations(association);
+    pass_command(queue, command, data);
   } else {
     const Response response = execute_setup_command(queue, command, data);
     queue.connection->send_response(command.id, response.status, response.data, response.result);
     update_attachment(queue);
   }
   update_flow_control(queue);
+}
+
+void Target::pass_command(Queue& queue, const Command& command, ByteSpan data) {
+  Association& association = *queue.association;
+  const bool was_enabled = association.is_enabled();
+  const bool was_shut_down = association.is_shut_down();
+  association.handle_command(queue, command, data);
+  // Not at Connect, because a delayed Connect of an abandoned association gets no further.
+  if (!was_enabled && association.is_enabled()) close_other_associations(association);
+  if (const auto& host = association.get_host();
+      host && !was_shut_down && association.is_shut_down()) {
+    subsystem_.port.report_disconnect(*this, {.credential_id = host->credential_id});
+  }
 }
 
 Response Target::execute_setup_command(Queue& queue, const Command& command, ByteSpan data) {
@@ -199,18 +195,18 @@ std::expected<Association*, StatusCode> Target::create_association(Queue& queue,
   if (const std::string nqn = parse_nqn(request.subsystem_nqn); nqn != kDiscoveryNqn) {
     if (nqn != nqn_) return std::unexpected(StatusCode::kInvalidConnectParameters);
     // After a final refusal, Linux deletes the path instead of connecting again.
-    if (subsystem_.state == nullptr) return std::unexpected(StatusCode::kControllerBusy);
-    host = find_host(*subsystem_.state, parse_nqn(request.host_nqn));
-    if (!host) {
+    if (!subsystem_.view) return std::unexpected(StatusCode::kControllerBusy);
+    const HostView* registered_host = find_host(*subsystem_.view, parse_nqn(request.host_nqn));
+    if (registered_host == nullptr) {
       audit_refused_host(parse_nqn(request.host_nqn), "no registered host has this NQN");
       return std::unexpected(StatusCode::kInvalidHost);
     }
+    host = get_host_identity(*registered_host);
   }
   const AdminQueue::Options options{.controller_id = allocate_controller_id(),
                                     .is_discovery = !host,
                                     .keep_alive_timeout_ms = command.dword12};
-  const uint64_t id = next_id_++;
-  return &associations_.try_emplace(id, subsystem_, id, host, queue, options).first->second;
+  return &associations_.try_emplace(next_id_++, subsystem_, host, queue, options).first->second;
 }
 
 std::expected<Association*, StatusCode> Target::find_association(const ConnectData& request) {
@@ -280,15 +276,16 @@ void Target::destroy_closed_connections() {
   std::erase_if(associations_, [](const auto& entry) { return entry.second.is_closed(); });
 }
 
-void Target::publish_state() {
-  std::optional<uint64_t> version;
-  if (subsystem_.state != nullptr) version = subsystem_.state->get_metadata_version();
-  if (std::exchange(published_state_version_, version) == version || !version) return;
-  for (auto& [id, association] : associations_) association.handle_state_change();
+void Target::update_view() {
+  if (queues_.empty()) return;  // Building a view takes time in proportion to the mappings.
+  const std::shared_ptr<const AccessView>& view = subsystem_.port.get_access_view();
+  if (view == subsystem_.view) return;
+  subsystem_.view = view;
+  for (auto& [id, association] : associations_) association.handle_view_change();
 }
 
 void Target::handle_tick() {
-  publish_state();
+  update_view();
   for (auto& [id, association] : associations_) association.handle_tick(kTickInterval);
   for (auto& [id, queue] : queues_) {
     queue.age.add_tick(kTickInterval);

@@ -111,6 +111,8 @@ TEST_F(NvmeFailoverTest, LateWriteOnAFrozenOwnerThatGetsThePoolBack) {
   retry_and_overwrite(partner_);
   cluster_.get_controller(0).get_process().resume();
   EXPECT_EQ(wait_for_response(*home_.io, late_id).status, kConnectionClosed);
+  wait_for_mirror(0);
+  home_ = connect_path(0);
   hand_over(1);
   expect_later_write_remains();
 }

@@ -69,6 +69,14 @@ void NvmeFixture::wait_for_owner(size_t controller_index) {
   EXPECT_TRUE(cluster_.poll_until([&] { return cluster_.find_owner() == controller_index; }));
 }
 
+void NvmeFixture::wait_for_mirror(size_t controller_index) {
+  EXPECT_TRUE(cluster_.poll_until([&] {
+    const proto::PoolStatus status = cluster_.get_controller(controller_index).get_status();
+    return !status.is_serving() && status.takeover_obstacle().empty() &&
+           status.record().mirror_state() == proto::MIRROR_STATE_IN_SYNC;
+  }));
+}
+
 std::unique_ptr<InitiatorQueue> NvmeFixture::open_queue(size_t controller_index) {
   return std::make_unique<InitiatorQueue>(
       process_.connect(list_target_addresses(cluster_.get_pool())[controller_index]));

@@ -33,6 +33,8 @@ class NvmeFixture : public testing::Test {
   void limit_request_rate(uint64_t requests_per_second);
   void hand_over(size_t source_index);
   void wait_for_owner(size_t controller_index);
+  // Waits until the controller is the in_sync partner, and so accepts new paths.
+  void wait_for_mirror(size_t controller_index);
 
   std::unique_ptr<InitiatorQueue> open_queue(size_t controller_index = 0);
   [[nodiscard]] ConnectOptions make_connect_options(const proto::HostRecord& host) const;

@@ -1,11 +1,18 @@
-#include "frontend/nvme/pool_session.h"
+#include "frontend/pool_session.h"
 
+#include "frontend/flow_control.h"
 #include "protocol/frame.h"
 
-namespace pairstore::nvme {
+namespace pairstore {
+
+PoolSession::PoolSession(Options options)
+    : options_(std::move(options)),
+      channel_(options_.port.open_channel(
+          options_.principal, [this](const HostRequest& request, const Result<ByteSpan>& result,
+                                     Lsn /*committed_lsn*/) { handle_reply(request, result); })) {}
 
 void PoolSession::open() {
-  // PoolServer does not accept a request while it sends a reply.
+  // The channel does not accept a request while it sends a reply.
   fence_timer_ = options_.clock.create_timer([this] { fence_earlier_sessions(); });
   submit_message(HostOpcode::kOpenSession, options_.identity, [this](ByteSpan grant) {
     client_id_ = parse_message<proto::SessionGrant>(grant).value().client_id();
@@ -20,6 +27,7 @@ void PoolSession::fence_earlier_sessions() {
 }
 
 void PoolSession::close() {
+  channel_->cancel_requests();
   if (client_id_ == 0) return;
   proto::Command command;
   command.mutable_close_session()->set_keeps_claims(true);
@@ -27,29 +35,20 @@ void PoolSession::close() {
 }
 
 void PoolSession::postpone_expiry() {
-  send_request({.client_id = client_id_, .opcode = HostOpcode::kKeepalive}, {});
+  channel_->submit_request({.client_id = client_id_, .opcode = HostOpcode::kKeepalive}, ByteSpan());
 }
 
-void PoolSession::send_request(const HostRequest& request, ByteSpan payload) {
-  const RequestContext context{.connection_id = options_.connection_id,
-                               .request = request,
-                               .arrival_time = options_.clock.get_wake_time(),
-                               .credential_id = options_.credential_id};
-  options_.server.handle_request(context, payload);
-}
-
-void PoolSession::submit_request(HostRequest request, ByteSpan payload, uint64_t& held_bytes,
+void PoolSession::submit_request(HostRequest request, RequestPayload payload, uint64_t& held_bytes,
                                  ReplyCallback on_reply) {
   request.client_id = client_id_;
   request.first_unanswered = get_first_unanswered();
   request.sequence_number = next_sequence_number_++;
-  PAIRSTORE_CHECK(PoolServer::validate_request(request, payload));
+  PAIRSTORE_CHECK(validate_host_request(request, payload.get_bytes()));
   pending_requests_[request.sequence_number] = {.held_bytes = &held_bytes,
                                                 .on_reply = std::move(on_reply)};
   held_bytes += FlowControl::get_held_bytes(request);
-  options_.flow_control.add_request(request);
   update_can_submit();
-  send_request(request, payload);
+  channel_->submit_request(request, std::move(payload));
 }
 
 void PoolSession::handle_reply(const HostRequest& request, const Result<ByteSpan>& result) {
@@ -93,4 +92,4 @@ void PoolSession::update_can_submit() {
   if (std::exchange(can_submit_, can_submit) != can_submit) options_.on_change();
 }
 
-}  // namespace pairstore::nvme
+}  // namespace pairstore

@@ -2,13 +2,14 @@
 
 #include <absl/container/btree_map.h>
 
-#include "frontend/flow_control.h"
-#include "pool/pool_server.h"
+#include "frontend/pool_port.h"
+#include "runtime/clock.h"
 
-namespace pairstore::nvme {
+namespace pairstore {
 
-// An association's session with the pool, for one epoch. It is ready once the journal has committed
-// the fencing of the host's earlier sessions. It never sends a request twice.
+// A session that the controller holds for a host whose protocol has no request IDs. It lasts for
+// one epoch, and is ready once the journal has committed the fencing of the host's earlier
+// sessions. It never sends a request twice.
 class PoolSession {
  public:
   // The requests that may be submitted after can_submit() has returned true.
@@ -19,29 +20,26 @@ class PoolSession {
 
   struct Options {
     Clock& clock;
-    PoolServer& server;
-    FlowControl& flow_control;
-    uint64_t connection_id;
-    CredentialId credential_id;
+    PoolPort& port;
+    Principal principal;
     proto::OpenSession identity;
     // Neither of these may destroy the session.
     Callback<> on_change;  // can_submit() has changed.
     Callback<const Error&> on_failure;
   };
 
-  explicit PoolSession(Options options) : options_(std::move(options)) {}
+  explicit PoolSession(Options options);
 
   void open();
-  // The pool then refuses the requests that it has not executed. The host keeps its writer
-  // claims, because it may still have the other path.
+  // Cancels the requests that the pool has not executed. The host keeps its writer claims,
+  // because it may still have the other path. Only destruction may follow.
   void close();
   void postpone_expiry();
 
   [[nodiscard]] bool can_submit() const { return can_submit_; }
   // Fills in the request ID. held_bytes is the FlowControl account to charge until the reply.
-  void submit_request(HostRequest request, ByteSpan payload, uint64_t& held_bytes,
+  void submit_request(HostRequest request, RequestPayload payload, uint64_t& held_bytes,
                       ReplyCallback on_reply);
-  void handle_reply(const HostRequest& request, const Result<ByteSpan>& result);
   // Answers every unanswered request with kNotOwner. Only destruction may follow.
   void abort_requests();
 
@@ -52,13 +50,14 @@ class PoolSession {
   };
 
   void fence_earlier_sessions();
-  void send_request(const HostRequest& request, ByteSpan payload);
+  void handle_reply(const HostRequest& request, const Result<ByteSpan>& result);
   void submit_message(HostOpcode opcode, const google::protobuf::MessageLite& message,
                       Callback<ByteSpan> on_success);
   [[nodiscard]] uint64_t get_first_unanswered() const;
   void update_can_submit();
 
   Options options_;
+  std::unique_ptr<RequestChannel> channel_;
   ClientId client_id_ = 0;
   bool is_ready_ = false;
   bool can_submit_ = false;
@@ -68,4 +67,4 @@ class PoolSession {
   std::unique_ptr<Timer> fence_timer_;
 };
 
-}  // namespace pairstore::nvme
+}  // namespace pairstore

@@ -1,0 +1,27 @@
+#include "frontend/access_view.h"
+
+#include "pool/state/pool_state.h"
+#include "protocol/host_rules.h"
+
+namespace pairstore {
+
+static_assert(kMaxMappedVolumeCount == kMaxVolumeCount);
+
+AccessView build_access_view(const PoolState& state) {
+  const AccessControl& access = state.get_access();
+  AccessView view;
+  for (const auto& [name, record] : access.get_hosts().get_records()) {
+    if (is_host_deleted(record)) continue;
+    HostView& host = view.hosts.emplace_back();
+    host.record = record;
+    for (const Volume& volume : access.select_mapped_volumes(record.credential_id(), "")) {
+      host.volumes[volume.id()] = {.name = volume.name(),
+                                   .size_bytes = volume.size_bytes(),
+                                   .is_read_only = !access.check_mapping(
+                                       record.credential_id(), volume.id(), /*is_write=*/true)};
+    }
+  }
+  return view;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/types.h"
+#include "protocol/access.pb.h"
+
+namespace pairstore {
+
+class PoolState;
+
+inline constexpr size_t kMaxMappedVolumeCount = 16384;
+
+// A volume as one host sees it.
+struct MappedVolume {
+  std::string name;
+  uint64_t size_bytes = 0;
+  bool is_read_only = false;
+
+  bool operator==(const MappedVolume&) const = default;
+};
+
+using MappedVolumes = std::map<VolumeId, MappedVolume>;
+
+struct HostView {
+  proto::HostRecord record;
+  MappedVolumes volumes;
+};
+
+// A copy of a pool's registered hosts and their volumes. It is never changed, so any thread may
+// read it.
+struct AccessView {
+  std::vector<HostView> hosts;
+};
+
+AccessView build_access_view(const PoolState& state);
+
+}  // namespace pairstore

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "config/principal.h"
+#include "protocol/host.pb.h"
+#include "protocol/host_protocol.h"
+
+namespace pairstore {
+
+// What path tracking must know about the hosts of a protocol.
+struct ProtocolTraits {
+  std::string_view name;
+  // A host that cannot reach the owner is served through the owner's partner.
+  bool has_relay = false;
+  // The time within which a host with default settings restores a path that works again.
+  Duration reconnect_timeout{};
+  // For how long such a host tries to restore a lost path.
+  Duration path_loss_timeout{};
+};
+
+// A working connection of a host to this controller.
+struct HostPath {
+  // The credential and the client ID match this path with the same client's path to the partner.
+  CredentialId credential_id = kAdministratorCredentialId;
+  ClientId client_id = 0;  // 0 in a protocol whose sessions do not span controllers.
+  VolumeId volume_id = 0;  // A volume that the client has accessed on this path, or 0.
+  bool is_relayed = false;
+
+  bool operator==(const HostPath&) const = default;
+};
+
+// One protocol's server for one pool. To add a protocol, implement this class on top of PoolPort,
+// and add it to the RequestRouter in controller/pool_node.cc.
+class FrontEnd {
+ public:
+  virtual ~FrontEnd() = default;
+
+  [[nodiscard]] virtual ProtocolTraits get_traits() const = 0;
+  [[nodiscard]] virtual std::vector<HostPath> list_paths() const = 0;
+
+  // This controller now executes the pool's requests.
+  virtual void handle_serving_start(const proto::OwnerAnnouncement& announcement) = 0;
+  // Unanswered requests get no reply. If is_handover, none of them has been journaled. Otherwise
+  // their outcome is unknown.
+  virtual void handle_serving_stop(bool is_handover) = 0;
+  // reason is empty unless this controller knows that the pool is offline.
+  virtual void handle_offline_reason(const std::string& /*reason*/) {}
+};
+
+}  // namespace pairstore

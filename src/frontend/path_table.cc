@@ -1,0 +1,204 @@
+#include "frontend/path_table.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "pool/state/pool_state.h"
+#include "protocol/frame.h"
+
+namespace pairstore {
+namespace {
+
+// Returns an empty name unless the client uses a volume. volume_id is one that it has accessed.
+std::string find_host_name(const PoolState& state, CredentialId credential_id, ClientId client_id,
+                           VolumeId volume_id) {
+  const AccessControl& access = state.get_access();
+  if (client_id != 0 && !state.get_sessions().check_owner(client_id, credential_id)) return "";
+  if (credential_id != kAdministratorCredentialId) {
+    if (access.select_mapped_volumes(credential_id, "").empty()) return "";
+    return std::string(access.get_host_name(credential_id));
+  }
+  // A manager that moves a volume accesses only hidden ones.
+  const auto is_named = [&state](VolumeId id) {
+    const Volume* volume = state.get_catalog().find_by_id(id);
+    return volume != nullptr && !volume->name().empty();
+  };
+  if (!is_named(volume_id) &&
+      std::ranges::none_of(access.get_claims().list_session_volumes(client_id), is_named)) {
+    return "";
+  }
+  return fmt::format("{} (client {})", kAdministratorHostName, client_id);
+}
+
+}  // namespace
+
+void PathTable::update_paths(std::vector<ProtocolPaths> local_paths,
+                             const proto::PeerStatus* partner, const PoolState* state) {
+  const proto::PeerStatus& status = partner ? *partner : proto::PeerStatus::default_instance();
+  const bool has_partner_failed =
+      std::exchange(partner_incarnation_, status.incarnation()) != status.incarnation();
+  const bool has_local_change = local_paths != local_paths_;
+  if (has_local_change) {
+    local_paths_ = std::move(local_paths);
+    encode_local_paths();
+  }
+  if (has_local_change || status.host_paths() != encoded_partner_paths_) {
+    encoded_partner_paths_ = status.host_paths();
+    rebuild_clients(has_partner_failed);
+    state_version_.reset();
+  }
+  remove_departed_clients();
+
+  if (state == nullptr || state_version_ == state->get_metadata_version()) return;
+  state_version_ = state->get_metadata_version();
+  for (auto& [key, client] : clients_) {
+    const auto& [protocol, credential_id, client_id] = key;
+    client.host_name = find_host_name(*state, credential_id, client_id, client.volume_id);
+  }
+}
+
+void PathTable::record_disconnect(const ProtocolTraits& traits, const HostPath& path) {
+  const auto entry = clients_.find({traits.name, path.credential_id, path.client_id});
+  if (entry == clients_.end()) return;
+  entry->second.paths.is_direct = false;
+  entry->second.has_lost_path = false;
+  local_paths_.clear();  // The host may have connected again by the next update.
+}
+
+PathTable::Client& PathTable::add_client(const ProtocolTraits& traits, const HostPath& path) {
+  Client& client = clients_
+                       .try_emplace({traits.name, path.credential_id, path.client_id},
+                                    Client{.traits = traits, .creation_time = clock_.get_time()})
+                       .first->second;
+  if (path.volume_id != 0) client.volume_id = path.volume_id;
+  return client;
+}
+
+void PathTable::encode_local_paths() {
+  proto::HostPathList list;
+  for (const ProtocolPaths& protocol : local_paths_) {
+    for (const HostPath& path : protocol.paths) {
+      if (path.is_relayed) continue;
+      proto::HostPathList::Path& entry = *list.add_paths();
+      entry.set_protocol(std::string(protocol.traits.name));
+      entry.set_credential_id(path.credential_id);
+      entry.set_client_id(path.client_id);
+      entry.set_volume_id(path.volume_id);
+    }
+  }
+  encoded_paths_ = list.SerializeAsString();
+}
+
+void PathTable::add_local_paths() {
+  for (const ProtocolPaths& protocol : local_paths_) {
+    for (const HostPath& path : protocol.paths) {
+      Paths& paths = add_client(protocol.traits, path).paths;
+      (path.is_relayed ? paths.is_relayed : paths.is_direct) = true;
+    }
+  }
+}
+
+void PathTable::add_partner_paths() {
+  const auto list = parse_message<proto::HostPathList>(view_as_bytes(encoded_partner_paths_));
+  if (!list) return;
+  for (const proto::HostPathList::Path& entry : list->paths()) {
+    const auto protocol = std::ranges::find_if(local_paths_, [&entry](const auto& other) {
+      return other.traits.name == entry.protocol();
+    });
+    if (protocol == local_paths_.end()) continue;
+    const HostPath path{.credential_id = entry.credential_id(),
+                        .client_id = entry.client_id(),
+                        .volume_id = entry.volume_id()};
+    add_client(protocol->traits, path).paths.reaches_partner = true;
+  }
+}
+
+void PathTable::rebuild_clients(bool has_partner_failed) {
+  for (auto& [key, client] : clients_) client.previous_paths = std::exchange(client.paths, {});
+  add_local_paths();
+  add_partner_paths();
+  for (auto& [key, client] : clients_) {
+    const Paths& previous = client.previous_paths;
+    if (client.paths == previous) continue;
+    client.change_time = clock_.get_time();
+    client.has_lost_path |= (previous.is_direct && !client.paths.is_direct) ||
+                            (previous.reaches_partner && has_partner_failed);
+  }
+}
+
+void PathTable::remove_departed_clients() {
+  const TimePoint now = clock_.get_time();
+  absl::erase_if(clients_, [now](const auto& entry) {
+    const Client& client = entry.second;
+    return !client.paths.is_any_live() &&
+           (!client.has_lost_path || now - client.change_time >= client.traits.path_loss_timeout);
+  });
+}
+
+std::vector<std::string> PathTable::list_hosts_without_partner() const {
+  const TimePoint now = clock_.get_time();
+  std::set<std::string> names;
+  for (const auto& [key, client] : clients_) {
+    if (client.host_name.empty() || client.paths.reaches_partner) continue;
+    if (client.paths.is_any_live() || now - client.change_time < client.traits.reconnect_timeout) {
+      names.insert(client.host_name);
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
+bool PathTable::is_partner_reached() const {
+  return std::ranges::any_of(clients_, [](const auto& entry) {
+    return !entry.second.host_name.empty() && entry.second.paths.reaches_partner;
+  });
+}
+
+bool PathTable::are_all_hosts_cut_off() const {
+  const TimePoint now = clock_.get_time();
+  bool is_any_cut_off = false;
+  for (const auto& [key, client] : clients_) {
+    if (client.host_name.empty()) continue;
+    if (client.paths.is_direct) return false;
+    // A new client without a relay may still be connecting to this controller.
+    is_any_cut_off |= client.traits.has_relay
+                          ? client.paths.is_relayed
+                          : client.paths.reaches_partner &&
+                                now - client.creation_time > client.traits.reconnect_timeout;
+  }
+  return is_any_cut_off;
+}
+
+std::optional<std::string> PathTable::find_stalled_host() const {
+  const TimePoint now = clock_.get_time();
+  for (const auto& [key, client] : clients_) {
+    if (!client.host_name.empty() && !client.traits.has_relay && !client.paths.is_direct &&
+        client.paths.reaches_partner &&
+        now - client.change_time > client.traits.reconnect_timeout) {
+      return client.host_name;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<proto::HostPathStatus> PathTable::describe_hosts() const {
+  std::map<std::pair<std::string_view, std::string_view>, proto::HostPathStatus> hosts;
+  for (const auto& [key, client] : clients_) {
+    if (client.host_name.empty()) continue;
+    const auto [entry, is_new] = hosts.try_emplace({client.host_name, client.traits.name});
+    proto::HostPathStatus& host = entry->second;
+    proto::PathState local = proto::PATH_STATE_DOWN;
+    if (client.paths.is_relayed) local = proto::PATH_STATE_RELAYED;
+    if (client.paths.is_direct) local = proto::PATH_STATE_LIVE;
+    const proto::PathState partner =
+        client.paths.reaches_partner ? proto::PATH_STATE_LIVE : proto::PATH_STATE_DOWN;
+    host.set_host_name(client.host_name);
+    host.set_protocol(std::string(client.traits.name));
+    host.set_local_path(is_new ? local : std::min(local, host.local_path()));
+    host.set_partner_path(is_new ? partner : std::min(partner, host.partner_path()));
+  }
+  const auto statuses = std::views::values(hosts);
+  return {statuses.begin(), statuses.end()};
+}
+
+}  // namespace pairstore

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "frontend/front_end.h"
+#include "protocol/host_paths.pb.h"
+#include "protocol/pair.pb.h"
+#include "runtime/clock.h"
+
+namespace pairstore {
+
+class PoolState;
+
+struct ProtocolPaths {
+  ProtocolTraits traits;
+  std::vector<HostPath> paths;
+
+  bool operator==(const ProtocolPaths& other) const { return paths == other.paths; }
+};
+
+// Which controllers each client of a pool reaches. Both controllers keep one, from their own paths
+// and the partner's heartbeats. Only clients that use a volume count as hosts, so managers and
+// commands do not.
+class PathTable {
+ public:
+  explicit PathTable(const Clock& clock) : clock_(clock) {}
+
+  // partner is null if it is down or silent, and state if it may be out of date.
+  void update_paths(std::vector<ProtocolPaths> local_paths, const proto::PeerStatus* partner,
+                    const PoolState* state);
+  void record_disconnect(const ProtocolTraits& traits, const HostPath& path);
+
+  // For PeerStatus.host_paths.
+  [[nodiscard]] const std::string& get_encoded_paths() const { return encoded_paths_; }
+  // Returns the names of the hosts that reach this controller, or may be reconnecting to it, and do
+  // not reach the partner. A handover would take their last path.
+  [[nodiscard]] std::vector<std::string> list_hosts_without_partner() const;
+  // True if any host reaches the partner.
+  [[nodiscard]] bool is_partner_reached() const;
+  // True if hosts need this controller, and none of them reaches it directly.
+  [[nodiscard]] bool are_all_hosts_cut_off() const;
+  // Returns the name of a host that has no relay, and has reached only the partner for longer than
+  // it needs to reconnect.
+  [[nodiscard]] std::optional<std::string> find_stalled_host() const;
+  // Returns one entry per host and protocol, with the worst state that any of its clients has.
+  [[nodiscard]] std::vector<proto::HostPathStatus> describe_hosts() const;
+
+ private:
+  using ClientKey = std::tuple<std::string_view /*protocol*/, CredentialId, ClientId>;
+
+  struct Paths {
+    bool is_direct = false;
+    bool is_relayed = false;
+    bool reaches_partner = false;
+
+    [[nodiscard]] bool is_any_live() const { return is_direct || is_relayed || reaches_partner; }
+    bool operator==(const Paths&) const = default;
+  };
+
+  struct Client {
+    ProtocolTraits traits;
+    std::string host_name;  // Empty if the client is not a host.
+    VolumeId volume_id = 0;
+    Paths paths;
+    Paths previous_paths;
+    bool has_lost_path = false;  // It has lost a path without disconnecting on purpose.
+    TimePoint creation_time;
+    TimePoint change_time;  // Of paths.
+  };
+
+  Client& add_client(const ProtocolTraits& traits, const HostPath& path);
+  void encode_local_paths();
+  void add_local_paths();
+  void add_partner_paths();
+  void rebuild_clients(bool has_partner_failed);
+  void remove_departed_clients();
+
+  const Clock& clock_;
+  absl::btree_map<ClientKey, Client> clients_;
+  std::vector<ProtocolPaths> local_paths_;
+  std::string encoded_paths_;
+  std::string encoded_partner_paths_;
+  uint64_t partner_incarnation_ = 0;
+  std::optional<uint64_t> state_version_;
+};
+
+}  // namespace pairstore

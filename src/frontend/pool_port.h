@@ -1,0 +1,58 @@
+// The only way from a front end to a pool. Values and immutable views cross it, and no reference
+// to the pool's state does.
+#pragma once
+
+#include <memory>
+
+#include "base/task.h"
+#include "frontend/access_view.h"
+#include "frontend/front_end.h"
+#include "pool/requests/request_payload.h"
+
+namespace pairstore {
+
+// Returns an error if the request is malformed, whatever the pool's state.
+Status validate_host_request(const HostRequest& request, ByteSpan payload);
+
+// The requests of one connection or session. Destroying it ends their replies and, unless
+// cancel_requests() has been called, cancels them. It must not outlive its PoolPort.
+class RequestChannel {
+ public:
+  // result is valid until the call returns. The callback must not submit a request or destroy the
+  // channel.
+  using ReplyCallback =
+      Callback<const HostRequest&, const Result<ByteSpan>& /*result*/, Lsn /*committed_lsn*/>;
+
+  virtual ~RequestChannel() = default;
+
+  // Requires that validate_host_request() succeeds. Every request but kKeepalive gets one reply,
+  // possibly inside this call, unless the controller stops serving first. While it does not serve,
+  // the reply is kNotOwner.
+  virtual void submit_request(const HostRequest& request, RequestPayload payload) = 0;
+  // Requests that the pool has not admitted yet fail with kCancelled. Later ones are unaffected.
+  virtual void cancel_requests() = 0;
+  // The FlowControl::get_held_bytes() of all unanswered requests.
+  [[nodiscard]] virtual uint64_t get_held_bytes() const = 0;
+};
+
+class PoolPort {
+ public:
+  virtual ~PoolPort() = default;
+
+  // principal is the authenticated sender of the channel's requests.
+  virtual std::unique_ptr<RequestChannel> open_channel(const Principal& principal,
+                                                       RequestChannel::ReplyCallback on_reply) = 0;
+  // True if the front end must stop reading from a connection whose unanswered requests and unsent
+  // replies hold connection_bytes.
+  [[nodiscard]] virtual bool is_over_limit(uint64_t connection_bytes) const = 0;
+
+  [[nodiscard]] virtual bool is_serving() const = 0;
+  // Returns the same object until hosts, volumes or mappings may have changed. Returns null unless
+  // this controller is the pool's owner or its in_sync partner.
+  [[nodiscard]] virtual const std::shared_ptr<const AccessView>& get_access_view() = 0;
+
+  // The host has closed path on purpose, and will not try to restore it.
+  virtual void report_disconnect(const FrontEnd& front_end, const HostPath& path) = 0;
+};
+
+}  // namespace pairstore

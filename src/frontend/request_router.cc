@@ -1,0 +1,135 @@
+#include "frontend/request_router.h"
+
+#include "frontend/refusal_audit.h"
+
+namespace pairstore {
+
+Status validate_host_request(const HostRequest& request, ByteSpan payload) {
+  return PoolServer::validate_request(request, payload);
+}
+
+class RequestRouter::Channel final : public RequestChannel {
+ public:
+  Channel(RequestRouter& router, Principal principal, ReplyCallback on_reply)
+      : router_(router),
+        id_(++router.last_channel_id_),
+        principal_(std::move(principal)),
+        on_reply_(std::move(on_reply)) {
+    router_.channels_[id_] = this;
+  }
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+  ~Channel() override {
+    router_.channels_.erase(id_);
+    if (!has_cancelled_) cancel_requests();
+  }
+
+  void submit_request(const HostRequest& request, RequestPayload payload) override {
+    const bool has_reply = request.opcode != HostOpcode::kKeepalive;
+    if (router_.server_ == nullptr) {
+      if (!has_reply) return;
+      on_reply_(request,
+                make_error(ErrorCode::kNotOwner, "this controller does not serve the pool"), 0);
+      return;
+    }
+    if (has_reply) {
+      held_bytes_ += FlowControl::get_held_bytes(request);
+      router_.flow_control_.add_request(request);
+    }
+    router_.server_->handle_request({.connection_id = id_,
+                                     .request = request,
+                                     .arrival_time = router_.clock_.get_wake_time(),
+                                     .credential_id = principal_.credential_id},
+                                    std::move(payload));
+  }
+
+  void cancel_requests() override {
+    has_cancelled_ = true;
+    if (held_bytes_ > 0 && router_.is_serving()) router_.server_->cancel_requests(id_);
+  }
+
+  [[nodiscard]] uint64_t get_held_bytes() const override { return held_bytes_; }
+
+  void deliver_reply(const HostRequest& request, const Result<ByteSpan>& result,
+                     Lsn committed_lsn) {
+    held_bytes_ -= FlowControl::get_held_bytes(request);
+    if (!result) audit_refusal(router_.pool_name_, principal_, request, result.error());
+    on_reply_(request, result, committed_lsn);
+  }
+
+  void drop_requests() { held_bytes_ = 0; }
+
+ private:
+  RequestRouter& router_;
+  uint64_t id_;
+  Principal principal_;
+  ReplyCallback on_reply_;
+  uint64_t held_bytes_ = 0;
+  bool has_cancelled_ = false;
+};
+
+RequestRouter::RequestRouter(Clock& clock, const PoolLocator& pool, Callbacks callbacks)
+    : clock_(clock),
+      pool_name_(pool.get_pool().name),
+      callbacks_(std::move(callbacks)),
+      paths_(clock),
+      path_timer_(clock, pool.get_settings().detection.heartbeat_interval,
+                  [this] { update_paths(); }) {}
+
+void RequestRouter::update_paths() {
+  std::vector<ProtocolPaths> local_paths;
+  local_paths.reserve(front_ends_.size());
+  for (const FrontEnd* front_end : front_ends_) {
+    local_paths.push_back({front_end->get_traits(), front_end->list_paths()});
+  }
+  paths_.update_paths(std::move(local_paths), callbacks_.find_partner_status(), state_);
+}
+
+std::unique_ptr<RequestChannel> RequestRouter::open_channel(
+    const Principal& principal, RequestChannel::ReplyCallback on_reply) {
+  return std::make_unique<Channel>(*this, principal, std::move(on_reply));
+}
+
+const std::shared_ptr<const AccessView>& RequestRouter::get_access_view() {
+  if (state_ != nullptr &&
+      (!access_view_ || access_view_version_ != state_->get_metadata_version())) {
+    access_view_ = std::make_shared<const AccessView>(build_access_view(*state_));
+    access_view_version_ = state_->get_metadata_version();
+  }
+  return access_view_;
+}
+
+void RequestRouter::set_pool_state(const PoolState* state) {
+  if (std::exchange(state_, state) != state) access_view_.reset();
+}
+
+void RequestRouter::start_serving(PoolServer& server,
+                                  const proto::OwnerAnnouncement& announcement) {
+  server_ = &server;
+  for (FrontEnd* front_end : front_ends_) front_end->handle_serving_start(announcement);
+}
+
+void RequestRouter::stop_serving(bool is_handover) {
+  server_ = nullptr;
+  flow_control_ = {};
+  for (const auto& [id, channel] : channels_) channel->drop_requests();
+  if (!is_handover) set_pool_state(nullptr);
+  for (FrontEnd* front_end : front_ends_) front_end->handle_serving_stop(is_handover);
+}
+
+void RequestRouter::set_offline_reason(const std::string& reason) {
+  for (FrontEnd* front_end : front_ends_) front_end->handle_offline_reason(reason);
+}
+
+void RequestRouter::send_reply(const RequestContext& context, const Result<ByteSpan>& result,
+                               Lsn committed_lsn) {
+  flow_control_.remove_request(context.request);
+  if (result || result.error().code != ErrorCode::kCancelled) {
+    callbacks_.on_reply(context, /*is_error=*/!result);
+  }
+  const auto entry = channels_.find(context.connection_id);
+  if (entry != channels_.end())
+    entry->second->deliver_reply(context.request, result, committed_lsn);
+}
+
+}  // namespace pairstore

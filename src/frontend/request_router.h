@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "frontend/flow_control.h"
+#include "frontend/host_front_end.h"
+#include "frontend/pool_port.h"
+#include "runtime/periodic_timer.h"
+
+namespace pairstore {
+
+// Connects the front ends of all protocols to one pool. It routes requests and replies, and does
+// their flow control, the audit of refusals and the tracking of paths.
+class RequestRouter final : public PoolPort, public HostFrontEnd {
+ public:
+  struct Callbacks {
+    Callback<const RequestContext&, bool /*is_error*/> on_reply;
+    // Returns null if the partner is down or silent.
+    std::function<const proto::PeerStatus*()> find_partner_status;
+  };
+
+  RequestRouter(Clock& clock, const PoolLocator& pool, Callbacks callbacks);
+
+  void add_front_end(FrontEnd& front_end) { front_ends_.push_back(&front_end); }
+  // Call before the pool is destroyed while it is served. It tells the front ends nothing.
+  void detach_pool() { server_ = nullptr; }
+  // Also runs every detection.heartbeat_interval.
+  void update_paths();
+
+  std::unique_ptr<RequestChannel> open_channel(const Principal& principal,
+                                               RequestChannel::ReplyCallback on_reply) override;
+  [[nodiscard]] bool is_over_limit(uint64_t connection_bytes) const override {
+    return flow_control_.is_over_limit(connection_bytes);
+  }
+  [[nodiscard]] bool is_serving() const override { return server_ != nullptr; }
+  [[nodiscard]] const std::shared_ptr<const AccessView>& get_access_view() override;
+  void report_disconnect(const FrontEnd& front_end, const HostPath& path) override {
+    paths_.record_disconnect(front_end.get_traits(), path);
+  }
+
+  void set_pool_state(const PoolState* state) override;
+  void start_serving(PoolServer& server, const proto::OwnerAnnouncement& announcement) override;
+  void stop_serving(bool is_handover) override;
+  void set_offline_reason(const std::string& reason) override;
+  [[nodiscard]] const PathTable& get_paths() const override { return paths_; }
+  void send_reply(const RequestContext& context, const Result<ByteSpan>& result,
+                  Lsn committed_lsn) override;
+
+ private:
+  class Channel;
+
+  const Clock& clock_;
+  const std::string& pool_name_;
+  Callbacks callbacks_;
+  std::vector<FrontEnd*> front_ends_;
+  absl::flat_hash_map<uint64_t, Channel*> channels_;  // By RequestContext::connection_id.
+  uint64_t last_channel_id_ = 0;
+  FlowControl flow_control_;
+  PoolServer* server_ = nullptr;
+  const PoolState* state_ = nullptr;
+  std::shared_ptr<const AccessView> access_view_;
+  uint64_t access_view_version_ = 0;
+  PathTable paths_;
+  PeriodicTimer path_timer_;
+};
+
+}  // namespace pairstore
