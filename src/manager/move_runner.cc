@@ -44,7 +44,7 @@ Status MoveRunner::resume_abandoned_moves(std::set<uint64_t>& previous_ids, Dura
         moves[move.move_id()] = {pools[index], *pool, move.move_id()};
       }
     }
-    // The import of a cancelled move outlives its export.
+    // An import outlives its export.
     for (const proto::Import& move : listings[index]->imports()) {
       if (const auto pool = catalog_.find_member_pool(move.source_pool_name())) {
         moves[move.move_id()] = {*pool, pools[index], move.move_id()};
@@ -63,16 +63,20 @@ Status MoveRunner::resume_abandoned_moves(std::set<uint64_t>& previous_ids, Dura
 Status MoveRunner::complete_move(const Move& move) {
   const auto progress = pools_.run_task<proto::MoveProgress>(
       [&](Runtime& runtime) { return run_move(runtime, move); });
-  if (!progress) return forward_error(progress);
+  if (!progress && progress.error().code != ErrorCode::kCancelled) return forward_error(progress);
   const auto listing =
       pools_.query_moves({move.source}, make_list_moves_query(move.id), kDefaultApiTimeout).front();
   if (!listing) return forward_error(listing);
+  // A move can be reverted after its destination was recorded.
+  const PoolLocator& location = progress ? move.destination : move.source;
   for (const proto::Export& state : listing->exports()) {
     for (const std::string& name : state.volume_names()) {
-      Status status = catalog_.record_move(name, move.destination, kDefaultApiTimeout);
-      if (!status) return status;
+      if (Status status = catalog_.record_move(name, location, kDefaultApiTimeout); !status) {
+        return status;
+      }
     }
   }
+  if (!progress) return forward_error(progress);
   return pools_.run_task<void>(
       [&](Runtime& runtime) { return finish_move(runtime, move, *progress); });
 }

@@ -44,7 +44,11 @@ PoolServer::PoolServer(Dependencies dependencies)
                   .write_path = write_path_,
                   .replies = replies_}) {
   // A query journals nothing, and must report the content IDs that follow a data loss.
-  if (!state_.get_catalog().get_volumes().empty() && writer_.has_space(0)) writer_.begin_lifetime();
+  // It must not report the volumes of a move that the loss has put in doubt either.
+  if (dependencies.lifetime.data_generation() != state_.get_exports().get_data_generation() ||
+      (!state_.get_catalog().get_volumes().empty() && writer_.has_space(0))) {
+    writer_.begin_lifetime();
+  }
 }
 
 Status PoolServer::validate_request(const HostRequest& request, ByteSpan payload) {

@@ -9,6 +9,10 @@ namespace pairstore {
 namespace {
 
 constexpr Duration kEntryPollInterval = std::chrono::milliseconds(10);
+// A mover normally records a cutover within this time. After it, a lookup asks every pool.
+constexpr Duration kMoverDelay = std::chrono::milliseconds(100);
+// Bounds the delay that an unrelated offline pool adds to such a lookup.
+constexpr Duration kSearchTimeout = std::chrono::seconds(1);
 
 // By volume name: the names of the pools that hold the volume or one of its snapshots.
 using Locations = std::map<std::string, std::set<std::string>>;
@@ -116,17 +120,46 @@ Status Catalog::record_move(const std::string& name, const PoolLocator& destinat
 Result<bool> Catalog::wait_for_cutover(const std::string& name, const PoolLocator& pool,
                                        const proto::QueryResult& family, Duration timeout) {
   if (!family.volumes().empty()) return false;
-  for (Duration delay{}; delay < timeout; delay += kEntryPollInterval) {
-    const auto entry = store_.read_key(kVolumePrefix + split_snapshot_name(name).first);
+  const std::string key = kVolumePrefix + split_snapshot_name(name).first;
+  const auto start_time = std::chrono::steady_clock::now();
+  bool is_moving = !family.moving_names().empty();
+  for (Duration delay{}; delay < timeout; delay = std::chrono::steady_clock::now() - start_time) {
+    const auto entry = store_.read_key(key);
     if (!entry) return forward_error(entry);
-    if (entry->value != pool.get_pool().name) return entry->is_present();
-    if (family.moving_names().empty()) return false;
+    if (entry->is_present() && entry->value != pool.get_pool().name) return true;
+    if (!entry->is_present() && !is_moving) return false;
+    if (!is_moving || delay >= kMoverDelay) {
+      const auto holder = find_holder(name, std::min(timeout, kSearchTimeout));
+      if (holder && !holder->contents.volumes().empty()) {
+        const Correction correction{split_snapshot_name(name).first, entry->revision,
+                                    holder->pool.get_pool().name};
+        const Status status = apply_corrections(store_, {&correction, 1});
+        return status ? Result<bool>(true) : forward_error(status);
+      }
+      if (!holder && !is_moving) return false;
+    }
     std::this_thread::sleep_for(kEntryPollInterval);
+    const auto current = pools_.query_pool(pool, make_family_selector(name), timeout);
+    if (!current) return forward_error(current);
+    if (!current->volumes().empty()) return true;
+    is_moving = !current->moving_names().empty();
   }
   return make_error(
       ErrorCode::kUnavailable,
-      "'{}' has left pool {}, but its move has not finished; see `pairstore move list`", name,
-      pool.get_pool().name);
+      "'{}' is moving from or to pool {}, and its move has not finished; see `pairstore move list`",
+      name, pool.get_pool().name);
+}
+
+Result<LocatedFamily> Catalog::fetch_family(const std::string& name, Duration timeout) {
+  while (true) {
+    const Result<PoolLocator> pool = locate_volume(name, timeout);
+    if (!pool) return forward_error(pool);
+    auto family = pools_.query_pool(*pool, make_family_selector(name), timeout);
+    if (!family) return forward_error(family);
+    const Result<bool> has_moved = wait_for_cutover(name, *pool, *family, timeout);
+    if (!has_moved) return forward_error(has_moved);
+    if (!*has_moved) return LocatedFamily{*pool, std::move(*family)};
+  }
 }
 
 Status Catalog::fence_pool(const PoolLocator& pool, Duration timeout) {
@@ -205,23 +238,30 @@ Status Catalog::index_pairs(Duration timeout) {
 }
 
 Result<PoolLocator> Catalog::search_pools(const std::string& name, Duration timeout) {
+  const Result<LocatedFamily> holder = find_holder(name, timeout);
+  if (!holder) return forward_error(holder);
+  const Correction entry{split_snapshot_name(name).first, 0, holder->pool.get_pool().name};
+  const Status applied = apply_corrections(store_, {&entry, 1});
+  if (!applied) return forward_error(applied);
+  return holder->pool;
+}
+
+Result<LocatedFamily> Catalog::find_holder(const std::string& name, Duration timeout) {
   const Result<Membership> membership = read_membership();
   if (!membership) return forward_error(membership);
   const std::vector<PoolLocator> pools = membership->list_member_pools();
   const auto contents = pools_.query_pools(pools, make_family_selector(name), timeout);
-  Error error = make_missing_volume_error(name).error();
+  Result<LocatedFamily> holder = make_missing_volume_error(name);
   for (size_t index = 0; index < pools.size(); ++index) {
-    if (!contents[index]) {
-      error = contents[index].error();
-      error.message.insert(0, fmt::format("cannot find volume '{}': ", name));
-    } else if (!contents[index]->volumes().empty()) {
-      const Correction entry{split_snapshot_name(name).first, 0, pools[index].get_pool().name};
-      const Status applied = apply_corrections(store_, {&entry, 1});
-      if (!applied) return forward_error(applied);
-      return pools[index];
+    const Result<proto::QueryResult>& family = contents[index];
+    if (family && !family->volumes().empty()) return LocatedFamily{pools[index], *family};
+    if (family && !family->moving_names().empty()) holder = LocatedFamily{pools[index], *family};
+    if (!family && !holder) {
+      holder = make_error(family.error().code, "cannot find volume '{}': {}", name,
+                          family.error().message);
     }
   }
-  return std::unexpected(error);
+  return holder;
 }
 
 std::string make_family_selector(const std::string& name) {

@@ -10,6 +10,12 @@ namespace pairstore {
 inline constexpr const char* kVolumePrefix = "volumes/";
 inline constexpr const char* kIntentPrefix = "intents/";
 
+// A volume and its snapshots, as their pool reports them.
+struct LocatedFamily {
+  PoolLocator pool;
+  proto::QueryResult contents;
+};
+
 // Thread-safe, and shares its store with other managers. A volume and its snapshots are in one pool
 // and have one entry, under the volume's name, which remains while any of them exists.
 class Catalog {
@@ -23,12 +29,14 @@ class Catalog {
 
   // Returns the pool for a volume or snapshot. Asks the pools if the name has no entry.
   Result<PoolLocator> locate_volume(const std::string& name, Duration timeout);
+  // Queries that pool, after any cutover that is in progress.
+  Result<LocatedFamily> fetch_family(const std::string& name, Duration timeout);
   Result<PoolLocator> find_member_pool(const std::string& pool_name);
 
   // Sets the entry of a volume after a move's cutover, unless it has left destination again.
   Status record_move(const std::string& name, const PoolLocator& destination, Duration timeout);
-  // family is what pool, the entry for name, has reported. If the volume has moved since the entry
-  // was read, waits for the new entry and returns true.
+  // family is what pool, the entry for name, has reported. If a move has outdated either, waits
+  // until a pool lists the volume, corrects the entry and returns true.
   Result<bool> wait_for_cutover(const std::string& name, const PoolLocator& pool,
                                 const proto::QueryResult& family, Duration timeout);
 
@@ -42,6 +50,8 @@ class Catalog {
 
  private:
   Result<PoolLocator> search_pools(const std::string& name, Duration timeout);
+  // Returns the pool that lists the name's family, or else one that takes part in its move.
+  Result<LocatedFamily> find_holder(const std::string& name, Duration timeout);
 
   ClusterFile& cluster_file_;
   KeyValueStore& store_;

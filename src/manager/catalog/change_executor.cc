@@ -46,11 +46,16 @@ Status ChangeExecutor::execute_change(const Change& change, const std::string& r
   if (Status valid = validate_volume_or_snapshot_name(change.name); !valid) return valid;
   const std::string unique_id = request_id.empty() ? generate_random_hex(16) : request_id;
   const auto deadline = SteadyClock::now() + timeout;
+  size_t refusal_count = 0;
   for (size_t count = 0; count < kMinAttemptCount || SteadyClock::now() < deadline; ++count) {
     const Result<NameState> state = read_unlocked_state(change.name, unique_id, timeout);
     if (!state) return forward_error(state);
     if (state->is_applied) return {};
     const Result<bool> is_applied = attempt_change(change, *state, timeout);
+    if (has_moved(is_applied)) {
+      if (++refusal_count < kMinAttemptCount) continue;
+      return make_error(ErrorCode::kNotFound, "{}", is_applied.error().message);
+    }
     if (!is_applied) return forward_error(is_applied);
     if (*is_applied) return {};
   }
@@ -174,9 +179,9 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
   }
   // The pool's answer stands. If the completion fails, a reconciler repeats it.
   std::ignore = complete_intent(intent, status.has_value(), timeout);
-  if (!status && status.error().code == ErrorCode::kNotFound && !change.choose_pool &&
-      has_moved(select_target(change, state, timeout))) {
-    return false;
+  // The lookup has just found the volume, so a cutover may have taken it away since.
+  if (!status && status.error().code == ErrorCode::kNotFound) {
+    status.error().code = ErrorCode::kMoved;
   }
   if (status || status.error().code == ErrorCode::kStaleRequest) return status.has_value();
   return forward_error(status);

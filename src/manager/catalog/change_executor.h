@@ -4,12 +4,6 @@
 
 namespace pairstore {
 
-// What one pool holds of a volume and its snapshots.
-struct LocatedFamily {
-  PoolLocator pool;
-  proto::QueryResult contents;
-};
-
 // One pool command on one volume or snapshot.
 struct Change {
   enum class Kind : uint8_t { kCreation, kUpdate, kDeletion };
@@ -48,6 +42,7 @@ class ChangeExecutor {
   Result<NameState> read_unlocked_state(const std::string& name, const std::string& request_id,
                                         Duration timeout);
   // Returns false if the change has certainly not been applied and must be attempted again.
+  // Fails with kMoved if the pool lacked a volume or snapshot that the command names.
   Result<bool> attempt_change(const Change& change, const NameState& state, Duration timeout);
   Result<LocatedFamily> select_target(const Change& change, const NameState& state,
                                       Duration timeout);

@@ -17,6 +17,8 @@ constexpr uint64_t kFinalPassBytes = kMiB;
 }  // namespace
 
 Task<Status> Cutover::catch_up_and_commit() {
+  const Status preparation = co_await prepare_pools();
+  if (!preparation) co_return preparation;
   for (int expired_count = 0;; ++expired_count) {
     const Status status = co_await catch_up();
     if (!status) co_return status;
@@ -27,6 +29,18 @@ Task<Status> Cutover::catch_up_and_commit() {
     record_probe("move.hold_expired");
     co_await sleep_for(context_.clock, kDelayAfterExpiredHold);
   }
+}
+
+Task<Status> Cutover::prepare_pools() {
+  const auto destination = co_await context_.destination.read_checkpointed_state();
+  if (!destination) co_return forward_error(destination);
+  proto::MoveCommand command;
+  command.mutable_prepare_export();
+  const Status status = co_await context_.source.execute_command(command);
+  if (!status || is_mutation_enabled("move-prepare-checkpoint")) co_return status;
+  record_probe("move.prepared");
+  const auto source = co_await context_.source.read_checkpointed_state();
+  co_return source ? Status() : forward_error(source);
 }
 
 Task<Status> Cutover::catch_up() {

@@ -17,6 +17,9 @@ class Cutover {
   [[nodiscard]] TimePoint get_hold_time() const { return hold_time_; }
 
  private:
+  // Makes the source remember that it may have committed, and the destination the images' IDs,
+  // whatever they lose later. Hosts do not wait for these checkpoints.
+  Task<Status> prepare_pools();
   Task<Status> catch_up();
   // Returns false if the hold has expired before the commit.
   Task<Result<bool>> hold_and_commit(Duration hold_duration);

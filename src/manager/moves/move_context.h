@@ -33,6 +33,12 @@ struct MoveContext {
     progress.set_write_bytes_per_second(std::max(static_cast<uint64_t>(rate / 2), kMiB));
   }
 
+  Task<> close_sessions() {
+    const Task<> source_closure = source.close_session();
+    co_await destination.close_session();
+    co_await source_closure;
+  }
+
   Clock& clock;
   Move move;
   MoveEndpoint source;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/client/pool_client.h"
+#include "protocol/move_rules.h"
 
 namespace pairstore {
 
@@ -11,7 +12,8 @@ class MoveEndpoint {
   static constexpr Duration kRequestTimeout = std::chrono::seconds(15);
 
   MoveEndpoint(Runtime& runtime, const PoolLocator& pool, uint64_t move_id)
-      : client_(create_pool_client(
+      : clock_(runtime),
+        client_(create_pool_client(
             runtime, pool, {.request_timeout = kRequestTimeout, .is_logging_enabled = false})),
         move_id_(move_id) {}
 
@@ -21,6 +23,7 @@ class MoveEndpoint {
   Task<Status> execute_command(proto::MoveCommand move_command) {
     move_command.set_move_id(move_id_);
     move_command.set_round(round_);
+    move_command.set_protocol_version(kMoveProtocolVersion);
     proto::Command command;
     *command.mutable_move() = std::move(move_command);
     return client_->execute_command(std::move(command));
@@ -32,10 +35,15 @@ class MoveEndpoint {
     return client_->query_move(std::move(query));
   }
 
+  // Returns the pool's records of the move, once no rollback can undo them or anything that this
+  // endpoint has seen before.
+  Task<Result<proto::MoveQueryResult>> read_checkpointed_state();
+
   // A session that cannot be closed expires.
   Task<> close_session() { std::ignore = co_await client_->close_session(std::chrono::seconds(1)); }
 
  private:
+  Clock& clock_;
   std::unique_ptr<PoolClient> client_;
   uint64_t move_id_;
   uint64_t round_ = 0;

@@ -1,10 +1,14 @@
 #include "manager/moves/volume_move.h"
 
+#include <absl/algorithm/container.h>
+
 #include <set>
 
 #include "base/test_hooks.h"
 #include "host/client/pool_client_set.h"
 #include "manager/moves/cutover.h"
+#include "manager/moves/move_resolution.h"
+#include "manager/moves/snapshot_groups.h"
 
 namespace pairstore {
 namespace {
@@ -14,6 +18,34 @@ using proto::MoveCommand;
 
 constexpr Duration kReportInterval = std::chrono::milliseconds(250);
 
+Status check_pool_version(const PoolLocator& pool, const proto::MoveQueryResult& listing) {
+  if (listing.protocol_version() != 0) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "pool {} has move protocol version 1 and the manager has version {}; upgrade "
+                    "its pair first",
+                    pool.get_pool().name, kMoveProtocolVersion);
+}
+
+// True if the pool still has to clean up after another move of one of the volumes.
+bool has_ending_move(const proto::MoveQueryResult& listing, const Export& state) {
+  const auto has_common_name = [&state](const auto& other) {
+    return other.move_id() != state.move_id() &&
+           absl::c_find_first_of(other.volume_names(), state.volume_names()) !=
+               other.volume_names().end();
+  };
+  return absl::c_any_of(listing.imports(), has_common_name) ||
+         absl::c_any_of(listing.exports(), [&has_common_name](const Export& other) {
+           return is_in_cutover(other) && has_common_name(other);
+         });
+}
+
+template <typename Names>
+Task<Status> check_snapshot_groups(MoveEndpoint& source, const Names& volume_names) {
+  const std::set<std::string> names(volume_names.begin(), volume_names.end());
+  const auto contents = co_await source.get_client().query_volumes("");
+  co_return contents ? check_groups_stay_together(*contents, names) : forward_error(contents);
+}
+
 class Mover {
  public:
   Mover(Runtime& runtime, const Move& move) : context_(runtime, move) {}
@@ -22,33 +54,39 @@ class Mover {
     Result<Export> state = co_await read_export();
     if (state && state->state() == Export::COPYING) {
       const Status status = co_await copy_or_cancel(*state);
-      if (status) co_return co_await activate_destination();
+      if (status) {
+        state->set_state(Export::COMMITTED);
+        state->set_is_prepared(true);
+      } else {
+        state = co_await read_export();
+        if (state && state->state() == Export::COPYING) co_return forward_error(status);
+      }
+    }
+    if (state && is_in_cutover(*state)) {
+      const Result<bool> is_activated = co_await resolve_cutover(context_, *state);
+      if (!is_activated) co_return forward_error(is_activated);
+      if (*is_activated) co_return get_final_progress();
       state = co_await read_export();
-      if (state && state->state() == Export::COPYING) co_return forward_error(status);
     }
     if (!state) co_return forward_error(state);
-    if (state->state() != Export::CANCELLED) co_return co_await activate_destination();
+    if (state->state() == Export::FINISHED) co_return state->progress();
 
-    MoveCommand command;
-    command.mutable_discard_import();
-    const Status status = co_await context_.destination.execute_command(command);
+    const Status status = co_await discard_import(context_);
     if (!status) co_return forward_error(status);
     co_return make_error(ErrorCode::kCancelled, "{}", state->cancel_reason());
   }
 
-  Task<> close_sessions() {
-    const Task<> source_closure = context_.source.close_session();
-    co_await context_.destination.close_session();
-    co_await source_closure;
-  }
+  Task<> close_sessions() { return context_.close_sessions(); }
 
  private:
   Task<Result<Export>> read_export() {
     const auto listing = co_await context_.source.send_query(make_list_moves_query());
     if (!listing) co_return forward_error(listing);
+    const Status status = check_pool_version(context_.move.source, *listing);
+    if (!status) co_return forward_error(status);
     if (!listing->exports().empty()) co_return listing->exports(0);
-    // The source keeps a committed move until its import is activated, so an import that still
-    // exists can only be of a cancelled one.
+    // The source keeps a prepared move until it has ended, so an import that is not activated can
+    // only be of a move that was cancelled or rolled back.
     Export forgotten;
     forgotten.set_state(Export::CANCELLED);
     forgotten.set_cancel_reason("the source pool has no record of the move");
@@ -61,7 +99,8 @@ class Mover {
     context_.progress.set_copied_bytes(state.progress().copied_bytes());
     context_.progress.set_total_bytes(state.progress().total_bytes());
     const Task<> reporter = report_periodically();
-    Status status = co_await run_round(state);
+    Status status = co_await wait_for_destination(state);
+    if (status) status = co_await run_round(state);
     while (!status && status.error().code == ErrorCode::kNotFound) {
       status = co_await run_round(state);
     }
@@ -75,11 +114,26 @@ class Mover {
     co_return cancellation ? status : cancellation;
   }
 
+  Task<Status> wait_for_destination(const Export& state) {
+    const TimePoint deadline = context_.clock.get_time() + MoveEndpoint::kRequestTimeout;
+    PoolClient& destination = context_.destination.get_client();
+    while (true) {
+      const auto listing = co_await destination.query_move(make_list_moves_query());
+      if (!listing) co_return forward_error(listing);
+      if (!has_ending_move(*listing, state) || context_.clock.get_time() >= deadline) {
+        co_return check_pool_version(context_.move.destination, *listing);
+      }
+      co_await sleep_for(context_.clock, kReportInterval);
+    }
+  }
+
   // Fails with kNotFound if another round is needed.
   Task<Status> run_round(const Export& state) {
     const TimePoint start_time = context_.clock.get_time();
     const uint64_t initial_bytes = context_.progress.copied_bytes();
     Status status = co_await start_round(state);
+    // A later snapshot of one of the volumes ends the round.
+    if (status) status = co_await check_snapshot_groups(context_.source, state.volume_names());
     if (!status) co_return status;
     context_.copier.limit_rate(state.max_bytes_per_second());
     const Result<ImageMap> images = co_await build_images(context_);
@@ -120,18 +174,13 @@ class Mover {
     co_return co_await context_.destination.execute_command(command);
   }
 
-  Task<Result<proto::MoveProgress>> activate_destination() {
-    record_probe("move.activation_requested");
-    MoveCommand command;
-    command.mutable_activate_import();
-    const Status status = co_await context_.destination.execute_command(command);
-    if (!status) co_return forward_error(status);
+  proto::MoveProgress get_final_progress() {
     context_.progress.set_write_bytes_per_second(0);
     if (hold_time_) {
       context_.progress.set_cutover_microseconds((context_.clock.get_time() - *hold_time_) /
                                                  std::chrono::microseconds(1));
     }
-    co_return context_.progress;
+    return context_.progress;
   }
 
   Task<> report_periodically() {
@@ -187,23 +236,34 @@ Task<Result<Move>> begin_move(Runtime& runtime, MoveRequest request) {
       co_return move;
     }
   }
+  Status status = check_pool_version(move.source, *listing);
+  if (status) status = co_await check_snapshot_groups(source, names);
+  if (!status) co_return forward_error(status);
   const Task<Status> execution = execute_once(std::move(source), command);
-  const Status status = co_await execution;
+  status = co_await execution;
   if (!status) co_return forward_error(status);
   co_return move;
 }
 
 Task<Result<proto::MoveProgress>> run_move(Runtime& runtime, Move move) {
-  Mover mover(runtime, move);
-  const Result<proto::MoveProgress> result = co_await mover.complete_move();
-  co_await mover.close_sessions();
+  Result<proto::MoveProgress> result;
+  // The rollback of a pool fails its client for good, and so needs new ones.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    Mover mover(runtime, move);
+    result = co_await mover.complete_move();
+    co_await mover.close_sessions();
+    if (result || result.error().code != ErrorCode::kDataLoss) break;
+  }
   co_return result;
 }
 
 Task<Status> finish_move(Runtime& runtime, Move move, proto::MoveProgress progress) {
-  MoveCommand command;
-  *command.mutable_finish_export() = std::move(progress);
-  return execute_once(MoveEndpoint(runtime, move.source, move.id), command);
+  MoveContext context(runtime, move);
+  context.progress = std::move(progress);
+  Status status = co_await finish_export(context);
+  if (status) status = co_await discard_import(context);
+  co_await context.close_sessions();
+  co_return status;
 }
 
 Task<Status> cancel_move(Runtime& runtime, Move move, std::string reason) {

@@ -32,7 +32,8 @@ Task<Result<Move>> begin_move(Runtime& runtime, MoveRequest request);
 Task<Result<proto::MoveProgress>> run_move(Runtime& runtime, Move move);
 
 // Ends the move after run_move() has returned progress and the caller has recorded the new
-// location.
+// location. Deletes the source's copy once the destination has checkpointed its own. After an
+// error, start again with run_move().
 Task<Status> finish_move(Runtime& runtime, Move move, proto::MoveProgress progress);
 
 // Fails with kFailedPrecondition after the cutover. Needs only the source pool: a current or later

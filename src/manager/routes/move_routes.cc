@@ -1,9 +1,8 @@
 #include <absl/algorithm/container.h>
 #include <absl/strings/numbers.h>
 
-#include <ranges>
-
 #include "config/topology.h"
+#include "manager/moves/snapshot_groups.h"
 #include "manager/routes/volume_queries.h"
 #include "protocol/volume_rules.h"
 
@@ -145,28 +144,6 @@ Result<ApiResponse> delete_move(Manager& manager, const ApiRequest& request) {
   const Move move{.source = found->source, .id = found->state.move_id()};
   return make_status_response(manager.pools.run_task<void>(
       [&](Runtime& runtime) { return cancel_move(runtime, move, "an operator cancelled it"); }));
-}
-
-// Volumes that have snapshots with the same name and time were snapshotted together.
-std::vector<std::set<std::string>> group_volumes(const proto::QueryResult& contents) {
-  std::map<std::string, std::string> parents;  // A disjoint-set forest of volume names.
-  const auto find_root = [&parents](std::string name) {
-    while (parents.try_emplace(name, name).first->second != name) name = parents[name];
-    return name;
-  };
-  std::map<std::pair<std::string, int64_t>, std::string> first_volumes;  // By snapshot.
-  for (const proto::VolumeInfo& volume : contents.volumes()) {
-    const auto [name, snapshot_name] = split_snapshot_name(volume.name());
-    const std::string root = find_root(name);
-    if (snapshot_name.empty()) continue;
-    const auto first =
-        first_volumes.try_emplace({snapshot_name, volume.snapshot_unix_time()}, name);
-    parents[root] = find_root(first.first->second);
-  }
-  std::map<std::string, std::set<std::string>> groups;
-  for (const auto& [name, parent] : parents) groups[find_root(name)].insert(name);
-  const auto values = std::views::values(groups);
-  return {values.begin(), values.end()};
 }
 
 Result<ApiResponse> drain_pair(Manager& manager, const ApiRequest& request) {

@@ -15,7 +15,7 @@ using proto::Export;
 using proto::MoveCommand;
 using proto::MoveItem;
 
-// These two keep every command of a move below kMaxCommandSize.
+// The limits on volumes and items keep every command of a move below kMaxCommandSize.
 constexpr int kMaxVolumesPerMove = 200;
 constexpr size_t kMaxItemsPerMove = 3000;
 // As many as a pool can hold volumes, so that draining it displaces none.
@@ -30,6 +30,13 @@ MoveItem make_item(const Volume& volume) {
   item.set_name(volume.name());
   item.set_size_bytes(volume.size_bytes());
   item.set_lineage_id(volume.lineage_id());
+  return item;
+}
+
+MoveItem make_item(const Volume& volume, const AccessControl& access) {
+  MoveItem item = make_item(volume);
+  item.set_catalog_entry(volume.SerializeAsString());
+  *item.mutable_access() = access.describe_volume(volume.id());
   return item;
 }
 
@@ -57,13 +64,28 @@ Status validate_export(const MoveCommand& command) {
 
 }  // namespace
 
+Status check_mover_version(const MoveCommand& command) {
+  if (command.protocol_version() != 0) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the manager has move protocol version 1 and the pool has version {}; upgrade "
+                    "the managers",
+                    kMoveProtocolVersion);
+}
+
 void ExportTable::load(const proto::PoolMetadata& metadata) {
   exports_.assign(metadata.exports().begin(), metadata.exports().end());
-  for (const Export& move : exports_) catalog_.set_moved(move.source_ids(), true);
+  for (const Export& move : exports_) {
+    catalog_.set_moved(move.source_ids(), true);
+    if (!move.retained_items().empty()) set_names_reserved(move, true);
+  }
+  pinned_hosts_.load(metadata);
+  data_generation_ = metadata.moves().data_generation();
 }
 
 void ExportTable::save(proto::PoolMetadata& metadata) const {
   metadata.mutable_exports()->Add(exports_.begin(), exports_.end());
+  pinned_hosts_.save(*metadata.mutable_moves());
+  metadata.mutable_moves()->set_data_generation(data_generation_);
 }
 
 const Export* ExportTable::find_export(uint64_t move_id) const {
@@ -80,10 +102,7 @@ Status ExportTable::check_round(uint64_t move_id, uint64_t round) const {
 std::vector<MoveItem> ExportTable::list_items(const Export& move) const {
   std::vector<MoveItem> items(move.temporary_snapshots().begin(), move.temporary_snapshots().end());
   for (const Volume* volume : list_volumes(move)) {
-    MoveItem& item = items.emplace_back(make_item(*volume));
-    item.set_catalog_entry(volume->SerializeAsString());
-    *item.mutable_access() = access_.describe_volume(volume->id());
-    item.mutable_access()->clear_writer_client_ids();
+    items.emplace_back(make_item(*volume, access_)).mutable_access()->clear_writer_client_ids();
   }
   std::ranges::sort(items, {}, &MoveItem::id);
   return items;
@@ -111,7 +130,8 @@ Result<proto::MoveQueryResult::Redirect> ExportTable::get_redirect(VolumeId volu
 
 bool ExportTable::accepts_command(const MoveCommand& command) {
   return command.has_begin_export() || command.has_start_round() || command.has_commit_export() ||
-         command.has_finish_export() || command.has_cancel_export();
+         command.has_finish_export() || command.has_cancel_export() ||
+         command.has_prepare_export() || command.has_revert_export();
 }
 
 ExportTable::Operations ExportTable::apply_command(const MoveCommand& command) {
@@ -121,19 +141,19 @@ ExportTable::Operations ExportTable::apply_command(const MoveCommand& command) {
     return make_error(ErrorCode::kStaleRequest, "move {:016x} is unknown", command.move_id());
   }
   if (command.has_cancel_export()) return cancel_export(move, command);
-  if (command.has_finish_export()) {
-    if (move->state() == Export::COMMITTED) {
-      *move->mutable_progress() = command.finish_export();
-      end_export(move, Export::FINISHED);
-    }
+  if (command.has_finish_export()) return finish_export(move, command);
+  if (command.has_revert_export()) {
+    if (is_in_cutover(*move)) revert_export(move, command.revert_export().reason());
     return {};
   }
   const uint64_t current_round = command.round() - (command.has_start_round() ? 1 : 0);
   if (const Status status = check_round(command.move_id(), current_round); !status) {
     return forward_error(status);
   }
-  return command.has_start_round() ? start_round(*move, command.start_round())
-                                   : commit_export(*move, command.commit_export());
+  if (command.has_start_round()) return start_round(*move, command);
+  if (command.has_commit_export()) return commit_export(*move, command);
+  move->set_is_prepared(true);
+  return {};
 }
 
 ExportTable::Operations ExportTable::begin_export(const MoveCommand& command) {
@@ -161,19 +181,18 @@ ExportTable::Operations ExportTable::begin_export(const MoveCommand& command) {
       return make_missing_volume_error(name);
     }
   }
-  if (const Status status = check_movable(move); !status) return forward_error(status);
+  if (const Status status = check_movable(move, command); !status) return forward_error(status);
   exports_.push_back(std::move(move));
   return {};
 }
 
-ExportTable::Operations ExportTable::start_round(Export& move,
-                                                 const MoveCommand::StartRound& command) {
-  Status status = check_movable(move);
+ExportTable::Operations ExportTable::start_round(Export& move, const MoveCommand& command) {
+  Status status = check_movable(move, command);
   if (status) status = catalog_.check_hidden_volume_count(move.volume_names_size());
   if (!status) return forward_error(status);
   move.set_round(move.round() + 1);
   std::vector<VolumeOperation> operations =
-      delete_temporary_snapshots(move, command.retained_ids());
+      delete_temporary_snapshots(move, command.start_round().retained_ids());
   for (const Volume* volume : list_volumes(move)) {
     if (is_snapshot_name(volume->name())) continue;
     MoveItem& snapshot = *move.add_temporary_snapshots() = make_item(*volume);
@@ -184,30 +203,55 @@ ExportTable::Operations ExportTable::start_round(Export& move,
   return operations;
 }
 
-ExportTable::Operations ExportTable::commit_export(Export& move,
-                                                   const MoveCommand::CommitExport& command) {
+ExportTable::Operations ExportTable::commit_export(Export& move, const MoveCommand& command) {
+  const MoveCommand::CommitExport& commit = command.commit_export();
   const std::vector<const Volume*> volumes = list_volumes(move);
-  if (std::ssize(volumes) != command.destination_ids_size()) {
+  if (std::ssize(volumes) != commit.destination_ids_size()) {
     return make_error(ErrorCode::kInvalidArgument, "destination_ids has {} elements instead of {}",
-                      command.destination_ids_size(), volumes.size());
+                      commit.destination_ids_size(), volumes.size());
   }
-  if (const Status status = check_movable(move); !status) return forward_error(status);
+  if (const Status status = check_movable(move, command); !status) return forward_error(status);
   record_probe("move.commit_applied");
   std::vector<VolumeOperation> operations = delete_temporary_snapshots(move, {});
   for (const Volume* volume : volumes) {
     move.add_source_ids(volume->id());
     *move.add_source_access() = access_.describe_volume(volume->id());
-    operations.push_back(catalog_.remove_volume(volume->id()));
+  }
+  if (command.protocol_version() == 0 || is_mutation_enabled("move-source-retention")) {
+    for (const VolumeId id : move.source_ids()) operations.push_back(catalog_.remove_volume(id));
+  } else {
+    retain_volumes(move);
   }
   catalog_.set_moved(move.source_ids(), true);
-  *move.mutable_destination_ids() = command.destination_ids();
-  move.set_destination_client_id(command.destination_client_id());
+  *move.mutable_destination_ids() = commit.destination_ids();
+  move.set_destination_client_id(commit.destination_client_id());
   move.set_state(Export::COMMITTED);
+  return operations;
+}
+
+ExportTable::Operations ExportTable::finish_export(ExportHandle move, const MoveCommand& command) {
+  if (!is_in_cutover(*move)) return {};
+  if (!move->retained_items().empty()) {
+    if (Status status = check_mover_version(command); !status) return forward_error(status);
+    set_names_reserved(*move, false);
+  }
+  std::vector<VolumeOperation> operations;
+  for (const MoveItem& item : std::exchange(*move->mutable_retained_items(), {})) {
+    operations.push_back({.target_id = item.id(), .source_id = 0});
+  }
+  *move->mutable_progress() = command.finish_export();
+  end_export(move, Export::FINISHED);
   return operations;
 }
 
 ExportTable::Operations ExportTable::cancel_export(ExportHandle move, const MoveCommand& command) {
   if (move->state() == Export::CANCELLED) return {};
+  if (command.round() == 0 && move->state() == Export::IN_DOUBT) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the volumes may already be in pool {}; the move ends by itself once a "
+                      "manager reaches both pools",
+                      move->destination().pool_name());
+  }
   if (command.round() == 0 && move->state() != Export::COPYING) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the volumes are already in pool {}; move them back instead",
@@ -221,6 +265,63 @@ ExportTable::Operations ExportTable::cancel_export(ExportHandle move, const Move
   move->set_cancel_reason(command.cancel_export().reason().substr(0, kMaxCancelReasonSize));
   end_export(move, Export::CANCELLED);
   return operations;
+}
+
+void ExportTable::revert_export(ExportHandle move, const std::string& reason) {
+  record_probe("move.reverted");
+  if (!move->retained_items().empty()) set_names_reserved(*move, false);
+  for (const MoveItem& item : std::exchange(*move->mutable_retained_items(), {})) {
+    Volume volume;
+    volume.ParseFromString(item.catalog_entry());
+    // The destination may have acknowledged writes to the volume before it lost them.
+    if (item.kind() == MoveItem::VOLUME)
+      volume.set_content_id(volume.content_id() ^ move->move_id());
+    catalog_.restore_volume(volume);
+    access_.restore_volume(volume.id(), item.access());
+  }
+  catalog_.set_moved(move->source_ids(), false);
+  move->clear_source_ids();
+  move->clear_source_access();
+  move->clear_destination_ids();
+  move->set_cancel_reason(reason.substr(0, kMaxCancelReasonSize));
+  end_export(move, Export::CANCELLED);
+}
+
+// The images of a copying move may have data that this pool has lost, under IDs that it will reuse.
+std::vector<VolumeOperation> ExportTable::record_rollback(uint64_t data_generation) {
+  data_generation_ = data_generation;
+  pinned_hosts_.pin_all_hosts();
+  std::vector<ExportHandle> copying_moves;
+  for (auto move = exports_.begin(); move != exports_.end(); ++move) {
+    if (move->state() == Export::COPYING) copying_moves.push_back(move);
+  }
+  std::vector<VolumeOperation> operations;
+  for (const auto move : copying_moves) {
+    absl::c_move(delete_temporary_snapshots(*move, {}), std::back_inserter(operations));
+    if (move->is_prepared() && !is_mutation_enabled("move-doubt")) {
+      record_probe("move.in_doubt");
+      retain_volumes(*move);
+      move->set_state(Export::IN_DOUBT);
+    } else {
+      move->set_cancel_reason("the source pool was rolled back; check the data and move it again");
+      end_export(move, Export::CANCELLED);
+    }
+  }
+  return operations;
+}
+
+void ExportTable::retain_volumes(Export& move) {
+  for (const Volume* volume : list_volumes(move)) {
+    const VolumeId volume_id = volume->id();
+    *move.add_retained_items() = make_item(*volume, access_);
+    access_.remove_volume(volume_id);
+    catalog_.remove_volume(volume_id);
+  }
+  if (!move.retained_items().empty()) set_names_reserved(move, true);
+}
+
+void ExportTable::set_names_reserved(const Export& move, bool is_reserved) {
+  for (const std::string& name : move.volume_names()) catalog_.set_name_reserved(name, is_reserved);
 }
 
 std::vector<VolumeOperation> ExportTable::delete_temporary_snapshots(
@@ -260,10 +361,12 @@ std::vector<const Volume*> ExportTable::list_volumes(const Export& move) const {
   return volumes;
 }
 
-Status ExportTable::check_movable(const Export& move) const {
+Status ExportTable::check_movable(const Export& move, const MoveCommand& command) const {
   const std::vector<const Volume*> volumes = list_volumes(move);
   for (const Volume* volume : volumes) {
-    if (Status status = access_.check_movable(*volume); !status) return status;
+    Status status = access_.check_movable(*volume);
+    if (status && command.protocol_version() != 0) status = pinned_hosts_.check_movable(*volume);
+    if (!status) return status;
   }
   if (volumes.size() <= kMaxItemsPerMove) return {};
   return make_error(ErrorCode::kLimitExceeded,

@@ -2,7 +2,8 @@
 
 #include <list>
 
-#include "pool/access/access_control.h"
+#include "pool/moves/pinned_hosts.h"
+#include "protocol/move_rules.h"
 
 namespace pairstore {
 
@@ -10,13 +11,16 @@ namespace pairstore {
 // tombstones, which redirect hosts, until newer ones displace them.
 class ExportTable {
  public:
-  ExportTable(VolumeCatalog& catalog, const AccessControl& access)
-      : catalog_(catalog), access_(access) {}
+  ExportTable(VolumeCatalog& catalog, AccessControl& access)
+      : catalog_(catalog), access_(access), pinned_hosts_(access) {}
 
   void load(const proto::PoolMetadata& metadata);
   void save(proto::PoolMetadata& metadata) const;
 
   [[nodiscard]] const std::list<proto::Export>& get_exports() const { return exports_; }
+  [[nodiscard]] PinnedHosts& get_pinned_hosts() { return pinned_hosts_; }
+  // Returns the argument of the last record_rollback(), or 0.
+  [[nodiscard]] uint64_t get_data_generation() const { return data_generation_; }
   [[nodiscard]] const proto::Export* find_export(uint64_t move_id) const;
   // Fails with kStaleRequest unless the move is copying and in that round.
   [[nodiscard]] Status check_round(uint64_t move_id, uint64_t round) const;
@@ -30,28 +34,38 @@ class ExportTable {
   static bool accepts_command(const proto::MoveCommand& command);
   // A failed command changes nothing.
   VolumeCatalog::Operations apply_command(const proto::MoveCommand& command);
+  // Cancels the copying moves, and withdraws the volumes of those that may have been committed. The
+  // result only deletes snapshots, so it needs no boundary record.
+  std::vector<VolumeOperation> record_rollback(uint64_t data_generation);
 
  private:
   using Operations = VolumeCatalog::Operations;
   using ExportHandle = std::list<proto::Export>::iterator;
 
   Operations begin_export(const proto::MoveCommand& command);
-  Operations start_round(proto::Export& move, const proto::MoveCommand::StartRound& command);
-  Operations commit_export(proto::Export& move, const proto::MoveCommand::CommitExport& command);
+  Operations start_round(proto::Export& move, const proto::MoveCommand& command);
+  Operations commit_export(proto::Export& move, const proto::MoveCommand& command);
+  Operations finish_export(ExportHandle move, const proto::MoveCommand& command);
   Operations cancel_export(ExportHandle move, const proto::MoveCommand& command);
+  void revert_export(ExportHandle move, const std::string& reason);
+  // Removes the move's volumes and snapshots from the catalog, but not from the store.
+  void retain_volumes(proto::Export& move);
+  void set_names_reserved(const proto::Export& move, bool is_reserved);
   std::vector<VolumeOperation> delete_temporary_snapshots(proto::Export& move,
                                                           const VolumeIdList& retained_ids);
   void end_export(ExportHandle move, proto::Export::State state);
   [[nodiscard]] std::vector<const Volume*> list_volumes(const proto::Export& move) const;
-  [[nodiscard]] Status check_movable(const proto::Export& move) const;
+  [[nodiscard]] Status check_movable(const proto::Export& move,
+                                     const proto::MoveCommand& command) const;
 
   VolumeCatalog& catalog_;
-  const AccessControl& access_;
+  AccessControl& access_;
+  PinnedHosts pinned_hosts_;
+  uint64_t data_generation_ = 0;
   std::list<proto::Export> exports_;  // Those that have ended are in the order of their ends.
 };
 
-inline bool has_ended(const proto::Export& move) {
-  return move.state() == proto::Export::FINISHED || move.state() == proto::Export::CANCELLED;
-}
+// Fails for a mover that deletes the source's data before the destination has checkpointed it.
+Status check_mover_version(const proto::MoveCommand& command);
 
 }  // namespace pairstore

@@ -12,8 +12,7 @@ namespace pairstore {
 // whole log, so a takeover, which loses the log, costs one more round.
 class ExportTracker {
  public:
-  ExportTracker(Clock& clock, const ExportTable& exports, std::nullptr_t = nullptr)
-      : clock_(clock), exports_(exports) {}
+  ExportTracker(Clock& clock, const ExportTable& exports) : clock_(clock), exports_(exports) {}
 
   // Returns nullopt unless the request is a write that its volume's move delays now. A command or a
   // query can end the delay early.

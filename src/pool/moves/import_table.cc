@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "base/test_hooks.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -39,7 +40,12 @@ Status validate_item(const Import& move, const MoveItem& item) {
 
 void ImportTable::load(const proto::PoolMetadata& metadata) {
   imports_.clear();
+  activations_.clear();
   for (const Import& move : metadata.imports()) {
+    if (move.state() == Import::ACTIVATED) {
+      activations_[move.move_id()] = move;
+      continue;
+    }
     imports_[move.move_id()] = move;
     for (const std::string& name : move.volume_names()) catalog_.set_name_reserved(name, true);
   }
@@ -47,6 +53,13 @@ void ImportTable::load(const proto::PoolMetadata& metadata) {
 
 void ImportTable::save(proto::PoolMetadata& metadata) const {
   for (const auto& [move_id, move] : imports_) *metadata.add_imports() = move;
+  for (const auto& [move_id, move] : activations_) *metadata.add_imports() = move;
+}
+
+uint64_t ImportTable::get_reserved_bytes() const {
+  uint64_t reserved_bytes = 0;
+  for (const auto& [move_id, move] : imports_) reserved_bytes += move.reserved_bytes();
+  return reserved_bytes;
 }
 
 Status ImportTable::check_round(uint64_t move_id, uint64_t round) const {
@@ -57,8 +70,15 @@ Status ImportTable::check_round(uint64_t move_id, uint64_t round) const {
 
 ImportTable::Operations ImportTable::apply_command(const proto::MoveCommand& command) {
   if (command.has_open_import()) return open_import(command);
-  if (command.has_activate_import() || command.has_discard_import()) {
-    return close_import(command.move_id(), command.has_activate_import());
+  if (command.has_activate_import()) return activate_import(command.move_id());
+  if (command.has_abort_import()) {
+    const auto entry = imports_.find(command.move_id());
+    if (entry != imports_.end()) entry->second.set_state(Import::ABORTED);
+    return {};
+  }
+  if (command.has_discard_import()) {
+    activations_.erase(command.move_id());
+    return close_import(command.move_id(), /*is_activation=*/false);
   }
   if (const Status status = check_round(command.move_id(), command.round()); !status) {
     return forward_error(status);
@@ -68,8 +88,24 @@ ImportTable::Operations ImportTable::apply_command(const proto::MoveCommand& com
                                  : delete_image(move, command.delete_image_of_item());
 }
 
+void ImportTable::record_rollback() {
+  if (is_mutation_enabled("move-import-abort")) return;
+  for (auto& [move_id, move] : imports_) move.set_state(Import::ABORTED);
+}
+
 ImportTable::Operations ImportTable::open_import(const proto::MoveCommand& command) {
+  if (activations_.contains(command.move_id())) {
+    return make_error(ErrorCode::kStaleRequest, "import {:016x} is already activated",
+                      command.move_id());
+  }
   if (const auto entry = imports_.find(command.move_id()); entry != imports_.end()) {
+    if (entry->second.state() == Import::ABORTED) {
+      return make_error(ErrorCode::kDataLoss,
+                        "the destination pool was rolled back; move the volumes again");
+    }
+    if (command.round() >= entry->second.round()) {
+      entry->second.set_protocol_version(command.protocol_version());
+    }
     entry->second.set_round(std::max(entry->second.round(), command.round()));
     const Status status = check_round(command.move_id(), command.round());
     return status ? Operations() : forward_error(status);
@@ -91,6 +127,7 @@ ImportTable::Operations ImportTable::open_import(const proto::MoveCommand& comma
   move.set_source_pool_name(command.open_import().source_pool_name());
   *move.mutable_volume_names() = names;
   move.set_round(command.round());
+  move.set_protocol_version(command.protocol_version());
   for (const std::string& name : names) catalog_.set_name_reserved(name, true);
   return {};
 }
@@ -127,12 +164,29 @@ ImportTable::Operations ImportTable::delete_image(Import& move, VolumeId item_id
   return std::vector{operation};
 }
 
+ImportTable::Operations ImportTable::activate_import(uint64_t move_id) {
+  const auto entry = imports_.find(move_id);
+  if (entry == imports_.end()) return {};
+  const Import& move = entry->second;
+  // Under version 1 the source has deleted its copy, so the images are all that remains.
+  if (move.protocol_version() != 0) {
+    if (move.state() == Import::ABORTED) return {};
+    Import& activation = activations_[move_id];
+    activation.set_move_id(move_id);
+    activation.set_source_pool_name(move.source_pool_name());
+    activation.set_state(Import::ACTIVATED);
+  }
+  return close_import(move_id, /*is_activation=*/true);
+}
+
 ImportTable::Operations ImportTable::close_import(uint64_t move_id, bool is_activation) {
   const auto entry = imports_.extract(move_id);
   if (entry.empty()) return {};
   std::vector<VolumeOperation> operations;
   for (const MoveImage& image : entry.mapped().images()) {
-    if (!is_activation || is_temporary(image.item())) {
+    const bool has_holes = entry.mapped().state() == Import::ABORTED &&
+                           image.copied_offset() < image.item().size_bytes();
+    if (!is_activation || is_temporary(image.item()) || has_holes) {
       operations.push_back(catalog_.remove_volume(image.volume_id()));
       continue;
     }

@@ -52,7 +52,10 @@ Task<MoveQueryHandler::QueryResult> MoveQueryHandler::answer_query(RequestContex
   if (context.credential_id != kAdministratorCredentialId) {
     co_return make_error(ErrorCode::kPermissionDenied, "this MoveQuery needs the cluster secret");
   }
-  if (query->has_list_moves()) co_return list_moves(query->move_id());
+  if (query->has_list_moves()) {
+    start_checkpoint_if_needed(query->required_checkpoint_offset());
+    co_return list_moves(query->move_id());
+  }
   if (query->has_list_images()) co_return list_images(*query);
   const Status status =
       dependencies_.state.get_exports().check_round(query->move_id(), query->round());
@@ -65,16 +68,31 @@ MoveQueryResult MoveQueryHandler::list_moves(uint64_t move_id) const {
   MoveQueryResult result;
   for (const proto::Export& move : dependencies_.state.get_exports().get_exports()) {
     if (move_id == 0 ? has_ended(move) : move.move_id() != move_id) continue;
-    dependencies_.tracker.add_progress(*result.add_exports() = move);
+    proto::Export& entry = *result.add_exports() = move;
+    entry.clear_retained_items();
+    dependencies_.tracker.add_progress(entry);
   }
-  for (const auto& [import_id, move] : dependencies_.state.get_imports().get_imports()) {
-    if (move_id == 0 || move_id == import_id) (*result.add_imports() = move).clear_images();
+  const ImportTable& imports = dependencies_.state.get_imports();
+  for (const auto* moves : {&imports.get_imports(), &imports.get_activations()}) {
+    for (const auto& [import_id, move] : *moves) {
+      if (move_id == 0 || move_id == import_id) (*result.add_imports() = move).clear_images();
+    }
   }
   const uint64_t capacity_bytes = dependencies_.pool.get_pool().capacity_bytes;
   result.set_free_bytes(capacity_bytes -
                         std::min(capacity_bytes, dependencies_.store.get_used_bytes()));
   result.set_last_client_id(dependencies_.state.get_sessions().get_last_client_id());
+  result.set_protocol_version(kMoveProtocolVersion);
+  result.set_journal_offset(dependencies_.state.get_ring().get_head().offset);
+  result.set_checkpoint_offset(dependencies_.state.get_ring().get_tail().offset);
   return result;
+}
+
+void MoveQueryHandler::start_checkpoint_if_needed(uint64_t required_offset) const {
+  // Sealed generations are checkpointed without a request.
+  if (required_offset > dependencies_.state.get_generations().back().begin_offset) {
+    dependencies_.checkpointer.request_checkpoint();
+  }
 }
 
 MoveQueryHandler::QueryResult MoveQueryHandler::locate_volume(ClientId client_id,
@@ -86,6 +104,10 @@ MoveQueryHandler::QueryResult MoveQueryHandler::locate_volume(ClientId client_id
   if (!session) return forward_error(session);
   const auto volume = state.get_catalog().check_read_range(volume_id, 0, kSectorSize);
   if (volume && is_incoming) {
+    if ((*volume)->name().empty()) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the move of volume ID {} was aborted, and waits for a manager", volume_id);
+    }
     const AccessControl& access = state.get_access();
     const Status status =
         access.check_incoming_follower(client_id, access.describe_volume(volume_id));
@@ -152,7 +174,7 @@ void add_moving_names(const PoolState& state, const std::string& selector,
     }
   };
   for (const proto::Export& move : state.get_exports().get_exports()) {
-    if (move.state() == proto::Export::COMMITTED) add_names(move);
+    if (is_in_cutover(move)) add_names(move);
   }
   for (const auto& [move_id, move] : state.get_imports().get_imports()) add_names(move);
 }

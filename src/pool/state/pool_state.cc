@@ -121,6 +121,9 @@ Status PoolState::apply_command(const Record& record) {
       ++metadata_version_;
       return apply_host_command(command->host_command(), record.header.client_id);
     case proto::JournalCommand::kOpenSession:
+      if (command->open_session().instance_name() == kNvmeInstanceName) {
+        exports_.get_pinned_hosts().set_pinned(command->open_session().credential_id(), true);
+      }
       return sessions_.open_session(command->open_session(), record.header.epoch);
     case proto::JournalCommand::kExpireClientId:
       close_session(command->expire_client_id(), /*keeps_claims=*/true);
@@ -128,7 +131,9 @@ Status PoolState::apply_command(const Record& record) {
     case proto::JournalCommand::kBeginLifetime:
       ++metadata_version_;
       catalog_.begin_lifetime(command->begin_lifetime());
-      return {};
+      if (command->begin_lifetime().data_generation() == exports_.get_data_generation()) return {};
+      imports_.record_rollback();
+      return add_operations(exports_.record_rollback(command->begin_lifetime().data_generation()));
     case proto::JournalCommand::OPERATION_NOT_SET:
       break;
   }
@@ -154,6 +159,9 @@ Status PoolState::apply_host_command(const proto::Command& command, ClientId cli
       }
       return {};
     case proto::Command::kCloseSession:
+      if (command.close_session().is_final() && sessions_.check_session(client_id)) {
+        exports_.get_pinned_hosts().set_pinned(sessions_.get_owner(client_id).credential_id, false);
+      }
       close_session(client_id, command.close_session().keeps_claims());
       return {};
     case proto::Command::kAccess:

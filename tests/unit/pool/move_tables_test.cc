@@ -94,7 +94,7 @@ TEST_F(MoveTablesTest, NvmeHostPreventsTheBeginAndTheCommit) {
 
 TEST_F(MoveTablesTest, OverflowedWriteLogPreventsTheCommit) {
   simulation::World world;
-  ExportTracker tracker(world.add_process("owner"), exports_, nullptr);
+  ExportTracker tracker(world.add_process("owner"), exports_);
   const HostRequest write{.length = kBlockSize, .volume_id = create_volume()};
   ASSERT_EQ(begin_export(1), ErrorCode::kOk);
   proto::Command command;

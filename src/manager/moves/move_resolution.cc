@@ -1,0 +1,86 @@
+#include "manager/moves/move_resolution.h"
+
+#include "base/test_hooks.h"
+
+namespace pairstore {
+namespace {
+
+using proto::Export;
+using proto::MoveCommand;
+
+// An export that was committed without preparation is of protocol version 1, under which an
+// activation leaves no record.
+bool is_activated(const Export& state, const proto::MoveQueryResult& destination) {
+  if (destination.imports().empty()) return !state.is_prepared();
+  return destination.imports(0).state() == proto::Import::ACTIVATED;
+}
+
+}  // namespace
+
+Task<Result<bool>> resolve_cutover(MoveContext& context, const Export& state) {
+  const bool is_in_doubt = state.state() == Export::IN_DOUBT;
+  MoveCommand command;
+  if (is_in_doubt) {
+    // A host that had learned of the lost commit may still try to activate the import.
+    command.mutable_abort_import();
+  } else {
+    record_probe("move.activation_requested");
+    command.mutable_activate_import();
+  }
+  Status status = co_await context.destination.execute_command(command);
+  if (!status) co_return forward_error(status);
+  const auto destination = co_await context.destination.send_query(make_list_moves_query());
+  if (!destination) co_return forward_error(destination);
+  if (is_activated(state, *destination)) co_return true;
+
+  const PoolLocator& pool = is_in_doubt ? context.move.source : context.move.destination;
+  command.mutable_revert_export()->set_reason(
+      fmt::format("pool {} was rolled back during the cutover; check the data and move it again",
+                  pool.get_pool().name));
+  status = co_await context.source.execute_command(command);
+  if (!status) co_return forward_error(status);
+  co_return false;
+}
+
+Task<Status> finish_export(MoveContext& context) {
+  record_probe("move.finish_started");
+  // With the commit on disk, a rollback of the source no longer needs a manager.
+  const auto source_checkpoint = context.source.read_checkpointed_state();
+  const auto destination_checkpoint = is_mutation_enabled("move-destination-checkpoint")
+                                          ? context.destination.send_query(make_list_moves_query())
+                                          : context.destination.read_checkpointed_state();
+  const auto source = co_await source_checkpoint;
+  const auto destination = co_await destination_checkpoint;
+  if (!source) co_return forward_error(source);
+  if (!destination) co_return forward_error(destination);
+  if (source->exports().empty() || source->exports(0).state() == Export::FINISHED) {
+    co_return Status();
+  }
+  if (!is_activated(source->exports(0), *destination)) {
+    co_return make_error(ErrorCode::kUnavailable, "pool {} has lost the activation of move {:016x}",
+                         context.move.destination.get_pool().name, context.move.id);
+  }
+  MoveCommand command;
+  *command.mutable_finish_export() = context.progress;
+  const Status status = co_await context.source.execute_command(command);
+  record_probe("move.finished");
+  co_return status;
+}
+
+Task<Status> discard_import(MoveContext& context) {
+  if (!is_mutation_enabled("move-end-checkpoint")) {
+    const auto source = co_await context.source.read_checkpointed_state();
+    if (!source) co_return forward_error(source);
+    if (!source->exports().empty() && !has_ended(source->exports(0))) {
+      co_return make_error(ErrorCode::kUnavailable, "pool {} has lost the end of move {:016x}",
+                           context.move.source.get_pool().name, context.move.id);
+    }
+  }
+  MoveCommand command;
+  command.mutable_discard_import();
+  const Status status = co_await context.destination.execute_command(command);
+  record_probe("move.import_discarded");
+  co_return status;
+}
+
+}  // namespace pairstore

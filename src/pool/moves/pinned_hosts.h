@@ -1,0 +1,30 @@
+#pragma once
+
+#include <set>
+
+#include "pool/access/access_control.h"
+
+namespace pairstore {
+
+// The hosts that rely on this pool's NVMe subsystem, and so cannot follow a volume to another pool.
+// A host is pinned from its first connection until its orderly shutdown. A lost connection, a
+// takeover and the expiry of its session do not release it, because it may be reconnecting.
+class PinnedHosts {
+ public:
+  explicit PinnedHosts(const AccessControl& access) : access_(access) {}
+
+  void load(const proto::PoolMetadata& metadata);
+  void save(proto::MoveState& state) const;
+
+  void set_pinned(CredentialId credential_id, bool is_pinned);
+  // For a state that may lack connections: pins every host that has an NQN.
+  void pin_all_hosts();
+  // Fails with kReservationConflict if the volume is mapped to a pinned host.
+  [[nodiscard]] Status check_movable(const Volume& volume) const;
+
+ private:
+  const AccessControl& access_;
+  std::set<std::string> host_names_;
+};
+
+}  // namespace pairstore
