@@ -37,7 +37,7 @@ std::string Uuid::to_bytes() const {
 
 std::string Uuid::to_text() const {
   std::string text = fmt::format("{:02x}", fmt::join(octets, ""));
-  for (const size_t hyphen_index : {8, 13, 18, 23}) text.insert(hyphen_index, "-");
+  for (const size_t hyphen_index : {8, 13, 18, 23}) text.insert(hyphen_index, 1, '-');
   return text;
 }
 
