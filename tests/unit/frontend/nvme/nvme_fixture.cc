@@ -73,6 +73,8 @@ void NvmeFixture::wait_for_mirror(size_t controller_index) {
   EXPECT_TRUE(cluster_.poll_until([&] {
     const proto::PoolStatus status = cluster_.get_controller(controller_index).get_status();
     return !status.is_serving() && status.takeover_obstacle().empty() &&
+           status.record().current_owner() !=
+               cluster_.get_pool().get_pair().controllers[controller_index].name &&
            status.record().mirror_state() == proto::MIRROR_STATE_IN_SYNC;
   }));
 }
