@@ -103,7 +103,8 @@ void run_target(std::span<const ByteSpan> messages) {
   client->read(FuzzCluster::kVolumeId, 0, data,
                [&status](const Status& result) { status = result; });
   cluster.run_until([&status] { return status.has_value(); });
-  PAIRSTORE_CHECK(status && status->has_value() && is_all_zero(data).has_value());
+  PAIRSTORE_CHECK(status.value());
+  PAIRSTORE_CHECK(is_all_zero(data));
 }
 
 std::vector<Seed> make_seeds() {
