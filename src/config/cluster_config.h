@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/uuid.h"
 #include "config/principal.h"
 #include "config/settings.h"
 #include "runtime/network.h"
@@ -43,7 +44,7 @@ struct PoolConfig {
   size_t home_owner_index = 0;  // Index in PairConfig::controllers.
   uint64_t capacity_bytes = 0;  // Usable capacity.
   size_t data_disks_per_shelf = 2;
-  uint64_t data_disk_size_bytes = 0;  // Without the disk's label.
+  uint64_t data_disk_size_bytes = 0;  // A minimum, without the disk's label.
 };
 
 // The smallest journal region that a cluster file may configure.
@@ -87,6 +88,7 @@ struct ClusterConfig {
   std::vector<ManagerConfig> managers;
   std::vector<EtcdMemberConfig> etcd_members;
   std::string path;  // Of the cluster file.
+  Uuid uuid;         // Nil if the file gives none.
 };
 
 // Identifies one pool of a ClusterConfig, which must outlive it.

@@ -63,6 +63,12 @@ Result<std::string> read_secret(std::string_view key, const fs::path& path) {
   return secret;
 }
 
+Result<Uuid> parse_uuid(std::string_view text) {
+  if (const std::optional<Uuid> uuid = Uuid::from_text(text)) return *uuid;
+  return make_error(ErrorCode::kInvalidArgument, "'{}' is not a UUID; generate one with `uuidgen`",
+                    text);
+}
+
 template <typename NodeConfig>
 void read_node(TableReader& table, const fs::path& base_directory, NodeConfig& node) {
   table.read_string("name", node.name);
@@ -185,6 +191,7 @@ Result<ClusterConfig> read_cluster(const fs::path& path) {
   std::string key_file(kDefaultKeyFileName);
   table.read_string("key_file", key_file);
   ClusterConfig config{.key_file = base_directory / key_file, .settings = read_settings(table)};
+  table.read_value("uuid", parse_uuid, config.uuid);
   std::string certificate_directory(kDefaultCertificateDirectoryName);
   table.read_string("certificate_directory", certificate_directory);
   config.certificate_directory = base_directory / certificate_directory;

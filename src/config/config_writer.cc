@@ -97,6 +97,7 @@ void write_tables(std::ostream& output, const ClusterConfig& config,
 std::string format_cluster_config(const ClusterConfig& config, const std::string& base_directory) {
   std::ostringstream output;
   output << "version = " << kClusterFileVersion << '\n';
+  if (!config.uuid.is_nil()) write_string(output, "uuid", config.uuid.to_text());
   write_string(output, "secret_file", kDefaultSecretFileName);
   write_path(output, "key_file", config.key_file, base_directory);
   if (!config.certificate_directory.empty()) {

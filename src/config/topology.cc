@@ -68,6 +68,19 @@ uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_p
   return std::max(align_up(data_bytes / (kShelfMajority * data_disks_per_shelf), kMiB), 4 * kMiB);
 }
 
+uint64_t get_target_data_disk_size(const PoolConfig& pool, size_t columns_per_shelf) {
+  if (pool.capacity_bytes == 0) return pool.data_disk_size_bytes;
+  const uint64_t full_width_size =
+      get_default_data_disk_size(pool.capacity_bytes, pool.data_disks_per_shelf);
+  return std::max(pool.data_disk_size_bytes,
+                  add_parity_reserve(full_width_size, columns_per_shelf));
+}
+
+uint64_t add_parity_reserve(uint64_t size_bytes, size_t columns_per_shelf) {
+  const uint64_t data_column_count = kShelfMajority * columns_per_shelf;
+  return align_up(size_bytes * data_column_count / (data_column_count - 1), kMiB);
+}
+
 const std::string& get_home_owner(const PoolLocator& pool) {
   return pool.get_pair().controllers[pool.get_pool().home_owner_index].name;
 }

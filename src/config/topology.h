@@ -32,8 +32,17 @@ Address get_metrics_address(const NodeConfig& node) {
 }
 Address get_watchdog_metrics_address(const ControllerConfig& controller);
 
-// Returns the size of each data disk for a pool whose configuration does not give one.
+// Returns the size of a data disk with which the pool holds its capacity in full-width segments.
+// It is the default and the minimum of data_disk_size.
 uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_per_shelf);
+
+// Returns the size of a data disk with which the pool holds its capacity while one shelf is down,
+// in segments that keep a parity column. That is at least data_disk_size. columns_per_shelf is
+// fixed when the pool is created.
+uint64_t get_target_data_disk_size(const PoolConfig& pool, size_t columns_per_shelf);
+// Returns the size of a data disk that holds as much in such segments as a disk of size_bytes holds
+// at full width.
+uint64_t add_parity_reserve(uint64_t size_bytes, size_t columns_per_shelf);
 
 // Returns the name of the controller that serves pool while both controllers are up.
 const std::string& get_home_owner(const PoolLocator& pool);

@@ -14,6 +14,11 @@ enum class Durability : uint8_t {
   kDurable,   // The write survives a power loss once it has completed.
 };
 
+enum class DiskAllocation : uint8_t {
+  kSparse,    // A write fails if the file system is full.
+  kReserved,  // The file system reserves space for the whole file.
+};
+
 // A file that backs a disk. Offsets and lengths are multiples of kBlockSize. Concurrent operations
 // complete in any order, and a power loss tears writes at sector boundaries. Callbacks run from the
 // event loop, and never after the DiskFile is destroyed.
@@ -32,6 +37,14 @@ class DiskFile {
   // A hint that durable writes should not have to allocate space. Blocks, and requires that no
   // operation is outstanding.
   virtual void allocate_space() {}
+  // Durably extends the file with zeros, unless it has size_bytes already. Blocks.
+  virtual Status extend(uint64_t size_bytes, DiskAllocation /*allocation*/) {
+    if (size_bytes <= get_size()) return {};
+    return make_error(ErrorCode::kIoError, "a disk of {} bytes cannot grow to {} bytes", get_size(),
+                      size_bytes);
+  }
+  // Fails if the file has been removed, replaced or truncated since it was opened.
+  [[nodiscard]] virtual Status check_intact() const { return {}; }
 };
 
 // A shared mapping of part of a file. Stores survive a process crash. After a power loss each page

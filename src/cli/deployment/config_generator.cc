@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <map>
+#include <random>
 
 #include "config/config_file.h"
 #include "config/settings_table.h"
@@ -126,6 +127,9 @@ Status check_geometry(const ClusterConfig& config, const GeneratorOptions& optio
 Result<ClusterConfig> generate_cluster_config(const std::filesystem::path& directory,
                                               GeneratorOptions options) {
   ClusterConfig config{.key_file = std::filesystem::path(directory) / kDefaultKeyFileName};
+  std::random_device entropy;
+  std::uniform_int_distribution<uint64_t> draw_word;
+  config.uuid = Uuid::from_random(draw_word(entropy), draw_word(entropy));
   const uint64_t journal_count =
       options.pair_machines.empty() ? options.pair_count.value_or(1) * kControllerCount : 1;
   const std::filesystem::path data_directory = directory / options.data_directory;

@@ -24,16 +24,17 @@ uint64_t get_majority_value(std::array<uint64_t, kShelfCount> values) {
   return values[kShelfMajority - 1];
 }
 
-Mailbox::Mailbox(Clock& clock, const PoolLocator& pool, ShelfClients& shelves,
+Mailbox::Mailbox(Runtime& runtime, const PoolLocator& pool, ShelfClients& shelves,
                  JournalRegion& journal, proto::Reservation reservation, Callbacks callbacks)
-    : pool_(pool),
+    : runtime_(runtime),
+      pool_(pool),
       journal_(journal),
       callbacks_(std::move(callbacks)),
-      condition_(clock),
+      condition_(runtime),
       reservation_(shelves, assign_next_epoch(std::move(reservation), shelves),
                    {.on_shelf_change = [this](size_t index) { handle_shelf_change(index); },
                     .on_conflict = [this](const Error& error) { callbacks_.on_failure(error); }}),
-      heartbeat_timer_(clock, pool.get_settings().detection.heartbeat_interval,
+      heartbeat_timer_(runtime, pool.get_settings().detection.heartbeat_interval,
                        [this] { send_heartbeat(); }) {}
 
 Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
@@ -61,6 +62,8 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
 
   record_ = std::move(quorum->record);
   adopted_version_ = get_record_version(record_);
+  if (record_.pool_uuid().empty()) record_.set_pool_uuid(runtime_.generate_uuid().to_bytes());
+  if (record_.cluster_uuid().empty()) record_.set_cluster_uuid(pool_.cluster->uuid.to_bytes());
   record_.mutable_log_disk_ids()->Resize(kShelfCount, 0);
   for (size_t index = 0; index < kShelfCount; ++index) {
     if (record_.epoch() == 0) record_log_disk_id(index);

@@ -24,7 +24,7 @@ class Mailbox {
   };
 
   // Chooses an epoch higher than any that the shelf clients have seen, and sends nothing.
-  Mailbox(Clock& clock, const PoolLocator& pool, ShelfClients& shelves, JournalRegion& journal,
+  Mailbox(Runtime& runtime, const PoolLocator& pool, ShelfClients& shelves, JournalRegion& journal,
           proto::Reservation reservation, Callbacks callbacks);
 
   // Ends the prepare phase that reserve_shelves() has started: waits for a reserved majority and
@@ -71,6 +71,7 @@ class Mailbox {
   void grant_votes_to_repaired_shelves();
   void send_heartbeat();
 
+  Runtime& runtime_;
   PoolLocator pool_;
   JournalRegion& journal_;
   Callbacks callbacks_;

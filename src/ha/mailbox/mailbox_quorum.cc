@@ -35,6 +35,14 @@ Status check_compatibility(const PoolLocator& pool, const proto::MailboxRecord& 
                       "upgrade this controller",
                       get_feature_level(record), kSupportedFeatureLevel);
   }
+  const Uuid cluster_uuid = Uuid::from_bytes(record.cluster_uuid()).value_or(Uuid());
+  if (!cluster_uuid.is_nil() && !pool.cluster->uuid.is_nil() &&
+      cluster_uuid != pool.cluster->uuid) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the shelves hold a pool of cluster {}, but the cluster file has uuid {}; "
+                      "restore the cluster file, or the shelves' own disk files",
+                      cluster_uuid.to_text(), pool.cluster->uuid.to_text());
+  }
   if (record.home_owner() != get_home_owner(pool) ||
       record.journal_capacity_bytes() != get_journal_capacity(pool)) {
     return make_error(ErrorCode::kFailedPrecondition,

@@ -68,7 +68,9 @@ Json describe_pool(const PoolView& view) {
   const uint64_t journal_size_bytes = reply.journal_size_bytes() != 0
                                           ? reply.journal_size_bytes()
                                           : view.record.journal_capacity_bytes();
+  const Uuid uuid = Uuid::from_bytes(view.record.pool_uuid()).value_or(Uuid());
   return {{"name", pool.name},
+          {"uuid", uuid.is_nil() ? "" : uuid.to_text()},
           {"pair", view.pool.get_pair().name},
           {"home_owner", view.get_controller_name(pool.home_owner_index)},
           {"current_owner", view.record.current_owner()},

@@ -1,10 +1,13 @@
 #include "runtime/linux/uring_disk_file.h"
 
+#include <fcntl.h>
 #include <liburing.h>
+#include <unistd.h>
 
 #include <deque>
 
 #include "base/lifetime_guard.h"
+#include "runtime/linux/errno_error.h"
 #include "runtime/linux/files.h"
 
 namespace pairstore {
@@ -96,6 +99,29 @@ class UringDiskFile final : public DiskFile, private EventSource {
   }
 
   void allocate_space() override { fill_holes(file_); }
+
+  Status extend(uint64_t size_bytes, DiskAllocation allocation) override {
+    if (Status status = check_intact(); !status) return status;
+    const int descriptor = file_.descriptor.get();
+    const auto new_size = static_cast<off_t>(std::max(size_bytes, file_.size_bytes));
+    // A file system without the reservation, such as NFS 3, leaves the file sparse.
+    if (allocation == DiskAllocation::kReserved &&
+        fallocate(descriptor, FALLOC_FL_KEEP_SIZE, 0, new_size) != 0 && errno != EOPNOTSUPP) {
+      const int error_number = errno;
+      return make_errno_error(fmt::format("allocate {} bytes for", new_size), file_.path,
+                              error_number);
+    }
+    if (size_bytes <= file_.size_bytes) return {};
+    if (ftruncate(descriptor, new_size) != 0 || fsync(descriptor) != 0) {
+      return make_errno_error("extend", file_.path);
+    }
+    file_.size_bytes = size_bytes;
+    return {};
+  }
+
+  [[nodiscard]] Status check_intact() const override {
+    return file_status_ ? check_file_intact(file_) : file_status_;
+  }
 
  private:
   Operation& queue_operation(OperationType type, uint64_t offset, size_t length) {
