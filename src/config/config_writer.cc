@@ -28,15 +28,28 @@ void write_optional_address(std::ostream& output, std::string_view key,
   if (address) write_string(output, key, address->to_string());
 }
 
-void write_settings(std::ostream& output, const Settings& settings) {
+void write_settings(std::ostream& output, const std::vector<FormattedSetting>& settings) {
   std::string current_section;
-  for (const FormattedSetting& setting : format_settings(settings)) {
+  for (const FormattedSetting& setting : settings) {
     const std::pair<std::string, std::string> key_parts = absl::StrSplit(setting.key, '.');
     const auto& [section, name] = key_parts;
     if (section != current_section) output << "\n[" << section << "]\n";
     current_section = section;
     output << name << " = " << setting.toml_value << '\n';
   }
+}
+
+// Returns the settings that hosts use, and those that they are validated against. A host may run
+// an earlier release, which would refuse a setting that it does not know.
+std::vector<FormattedSetting> format_host_settings(const Settings& settings) {
+  constexpr auto kHostKeys = std::to_array<std::string_view>(
+      {"detection.heartbeat_interval", "detection.peer_timeout", "detection.shelf_timeout",
+       "detection.host_timeout", "session.expiry", "tls.mode"});
+  std::vector<FormattedSetting> formatted = format_settings(settings);
+  std::erase_if(formatted, [&](const FormattedSetting& setting) {
+    return std::ranges::count(kHostKeys, setting.key) == 0;
+  });
+  return formatted;
 }
 
 template <typename NodeConfig>
@@ -82,7 +95,6 @@ void write_pair(std::ostream& output, const PairConfig& pair, const std::string&
 
 void write_tables(std::ostream& output, const ClusterConfig& config,
                   const std::string& base_directory) {
-  write_settings(output, config.settings);
   for (const ManagerConfig& manager : config.managers) {
     write_node(output << "\n[[managers]]\n", manager, base_directory);
   }
@@ -103,6 +115,7 @@ std::string format_cluster_config(const ClusterConfig& config, const std::string
   if (!config.certificate_directory.empty()) {
     write_path(output, "certificate_directory", config.certificate_directory, base_directory);
   }
+  write_settings(output, format_settings(config.settings));
   write_tables(output, config, base_directory);
   return output.str();
 }
@@ -117,6 +130,7 @@ std::string format_host_config(const ClusterConfig& config, std::string_view nvm
   write_string(output, "nvme_secret", nvme_secret);
   write_string(output, "nvme_controller_secret", nvme_controller_secret);
   if (!config.authority_pem.empty()) write_string(output, "ca_certificate", config.authority_pem);
+  write_settings(output, format_host_settings(config.settings));
   write_tables(output, config, std::filesystem::path(config.path).parent_path());
   return output.str();
 }
