@@ -52,6 +52,8 @@ std::string_view describe_error_code(ErrorCode code) {
       return "volume has moved to another pool";
     case ErrorCode::kWritesSuspended:
       return "another client has attached the volume";
+    case ErrorCode::kDeferred:
+      return "volume is over its limit";
   }
   return "unknown error code";
 }

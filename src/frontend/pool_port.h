@@ -27,12 +27,18 @@ class RequestChannel {
 
   // Requires that validate_host_request() succeeds. Every request but kKeepalive gets one reply,
   // possibly inside this call, unless the controller stops serving first. While it does not serve,
-  // the reply is kNotOwner.
-  virtual void submit_request(const HostRequest& request, RequestPayload payload) = 0;
+  // the reply is kNotOwner. Returns true if the request is exempt from flow control: it is a stock
+  // host's and waits for its volume's limit, which must not block the connection's other volumes.
+  virtual bool submit_request(const HostRequest& request, RequestPayload payload) = 0;
   // Requests that the pool has not admitted yet fail with kCancelled. Later ones are unaffected.
   virtual void cancel_requests() = 0;
-  // The FlowControl::get_held_bytes() of all unanswered requests.
+  // The FlowControl::get_held_bytes() of the unanswered requests that are not exempt.
   [[nodiscard]] virtual uint64_t get_held_bytes() const = 0;
+};
+
+enum class HostKind : uint8_t {
+  kNative,  // Numbers its requests, resends them, and waits without a timeout.
+  kStock,   // Has command timeouts. Its PoolSession sends no request twice.
 };
 
 class PoolPort {
@@ -41,6 +47,7 @@ class PoolPort {
 
   // principal is the authenticated sender of the channel's requests.
   virtual std::unique_ptr<RequestChannel> open_channel(const Principal& principal,
+                                                       HostKind host_kind,
                                                        RequestChannel::ReplyCallback on_reply) = 0;
   // True if the front end must stop reading from a connection whose unanswered requests and unsent
   // replies hold connection_bytes.

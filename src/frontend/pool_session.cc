@@ -8,8 +8,9 @@ namespace pairstore {
 PoolSession::PoolSession(Options options)
     : options_(std::move(options)),
       channel_(options_.port.open_channel(
-          options_.principal, [this](const HostRequest& request, const Result<ByteSpan>& result,
-                                     Lsn /*committed_lsn*/) { handle_reply(request, result); })) {}
+          options_.principal, HostKind::kStock,
+          [this](const HostRequest& request, const Result<ByteSpan>& result,
+                 Lsn /*committed_lsn*/) { handle_reply(request, result); })) {}
 
 void PoolSession::open() {
   // The channel does not accept a request while it sends a reply.
@@ -23,7 +24,10 @@ void PoolSession::open() {
 void PoolSession::fence_earlier_sessions() {
   proto::Command command;
   command.mutable_fence_earlier_sessions();
-  submit_message(HostOpcode::kCommand, command, [this](ByteSpan /*reply*/) { is_ready_ = true; });
+  submit_message(HostOpcode::kCommand, command, [this](ByteSpan /*reply*/) {
+    is_ready_ = true;
+    options_.on_change();
+  });
 }
 
 void PoolSession::close() {
@@ -41,26 +45,28 @@ void PoolSession::postpone_expiry() {
 void PoolSession::submit_request(HostRequest request, RequestPayload payload, uint64_t& held_bytes,
                                  ReplyCallback on_reply) {
   request.client_id = client_id_;
-  request.first_unanswered = get_first_unanswered();
-  request.sequence_number = next_sequence_number_++;
+  // Nothing is resent, so the pool needs to keep no result, and no request waits for an older one.
+  request.first_unanswered = request.sequence_number = next_sequence_number_++;
   PAIRSTORE_CHECK(validate_host_request(request, payload.get_bytes()));
   pending_requests_[request.sequence_number] = {.held_bytes = &held_bytes,
                                                 .on_reply = std::move(on_reply)};
   held_bytes += FlowControl::get_held_bytes(request);
-  update_can_submit();
-  channel_->submit_request(request, std::move(payload));
+  if (channel_->submit_request(request, std::move(payload))) {
+    pending_requests_.at(request.sequence_number).held_bytes = nullptr;
+    held_bytes -= FlowControl::get_held_bytes(request);
+  }
 }
 
 void PoolSession::handle_reply(const HostRequest& request, const Result<ByteSpan>& result) {
   auto entry = pending_requests_.extract(request.sequence_number);
-  *entry.mapped().held_bytes -= FlowControl::get_held_bytes(request);
+  if (uint64_t* held_bytes = entry.mapped().held_bytes)
+    *held_bytes -= FlowControl::get_held_bytes(request);
   if (!result && (result.error().code == ErrorCode::kFenced ||
                   result.error().code == ErrorCode::kSessionExpired)) {
     options_.on_failure(result.error());
     return;
   }
   entry.mapped().on_reply(result);
-  update_can_submit();
 }
 
 void PoolSession::abort_requests() {
@@ -80,16 +86,6 @@ void PoolSession::submit_message(HostOpcode opcode, const google::protobuf::Mess
   };
   submit_request({.opcode = opcode}, view_as_bytes(message.SerializeAsString()),
                  control_held_bytes_, std::move(on_reply));
-}
-
-uint64_t PoolSession::get_first_unanswered() const {
-  return pending_requests_.empty() ? next_sequence_number_ : pending_requests_.begin()->first;
-}
-
-void PoolSession::update_can_submit() {
-  const uint64_t window_size = next_sequence_number_ - get_first_unanswered();
-  const bool can_submit = is_ready_ && window_size + kMaxBatchSize < kSequenceWindowSize;
-  if (std::exchange(can_submit_, can_submit) != can_submit) options_.on_change();
 }
 
 }  // namespace pairstore

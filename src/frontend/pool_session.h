@@ -12,7 +12,7 @@ namespace pairstore {
 // sessions. It never sends a request twice.
 class PoolSession {
  public:
-  // The requests that may be submitted after can_submit() has returned true.
+  // The requests that one command of a host may need.
   static constexpr size_t kMaxBatchSize = 512;
 
   // Must not submit a request or destroy the session.
@@ -36,7 +36,7 @@ class PoolSession {
   void close();
   void postpone_expiry();
 
-  [[nodiscard]] bool can_submit() const { return can_submit_; }
+  [[nodiscard]] bool can_submit() const { return is_ready_; }
   // Fills in the request ID. held_bytes is the FlowControl account to charge until the reply.
   void submit_request(HostRequest request, RequestPayload payload, uint64_t& held_bytes,
                       ReplyCallback on_reply);
@@ -45,7 +45,7 @@ class PoolSession {
 
  private:
   struct PendingRequest {
-    uint64_t* held_bytes;
+    uint64_t* held_bytes;  // Null if the request is exempt from flow control.
     ReplyCallback on_reply;
   };
 
@@ -53,14 +53,11 @@ class PoolSession {
   void handle_reply(const HostRequest& request, const Result<ByteSpan>& result);
   void submit_message(HostOpcode opcode, const google::protobuf::MessageLite& message,
                       Callback<ByteSpan> on_success);
-  [[nodiscard]] uint64_t get_first_unanswered() const;
-  void update_can_submit();
 
   Options options_;
   std::unique_ptr<RequestChannel> channel_;
   ClientId client_id_ = 0;
   bool is_ready_ = false;
-  bool can_submit_ = false;
   uint64_t next_sequence_number_ = 0;
   uint64_t control_held_bytes_ = 0;
   absl::btree_map<uint64_t, PendingRequest> pending_requests_;  // By sequence number.

@@ -10,10 +10,11 @@ Status validate_host_request(const HostRequest& request, ByteSpan payload) {
 
 class RequestRouter::Channel final : public RequestChannel {
  public:
-  Channel(RequestRouter& router, Principal principal, ReplyCallback on_reply)
+  Channel(RequestRouter& router, Principal principal, HostKind host_kind, ReplyCallback on_reply)
       : router_(router),
         id_(++router.last_channel_id_),
         principal_(std::move(principal)),
+        host_kind_(host_kind),
         on_reply_(std::move(on_reply)) {
     router_.channels_[id_] = this;
   }
@@ -24,46 +25,61 @@ class RequestRouter::Channel final : public RequestChannel {
     if (!has_cancelled_) cancel_requests();
   }
 
-  void submit_request(const HostRequest& request, RequestPayload payload) override {
+  bool submit_request(const HostRequest& request, RequestPayload payload) override {
     const bool has_reply = request.opcode != HostOpcode::kKeepalive;
     if (router_.server_ == nullptr) {
-      if (!has_reply) return;
+      if (!has_reply) return false;
       on_reply_(request,
                 make_error(ErrorCode::kNotOwner, "this controller does not serve the pool"), 0);
-      return;
+      return false;
     }
     if (has_reply) {
+      ++unanswered_count_;
       held_bytes_ += FlowControl::get_held_bytes(request);
       router_.flow_control_.add_request(request);
     }
-    router_.server_->handle_request({.connection_id = id_,
-                                     .request = request,
-                                     .arrival_time = router_.clock_.get_wake_time(),
-                                     .credential_id = principal_.credential_id},
-                                    std::move(payload));
+    const bool is_exempt =
+        router_.server_->handle_request({.connection_id = id_,
+                                         .request = request,
+                                         .arrival_time = router_.clock_.get_wake_time(),
+                                         .credential_id = principal_.credential_id,
+                                         .is_from_stock_host = host_kind_ == HostKind::kStock},
+                                        std::move(payload));
+    if (is_exempt) {
+      held_bytes_ -= FlowControl::get_held_bytes(request);
+      router_.flow_control_.remove_request(request);
+    }
+    return is_exempt;
   }
 
   void cancel_requests() override {
     has_cancelled_ = true;
-    if (held_bytes_ > 0 && router_.is_serving()) router_.server_->cancel_requests(id_);
+    if (unanswered_count_ > 0 && router_.is_serving()) router_.server_->cancel_requests(id_);
   }
 
   [[nodiscard]] uint64_t get_held_bytes() const override { return held_bytes_; }
 
-  void deliver_reply(const HostRequest& request, const Result<ByteSpan>& result,
+  void deliver_reply(const RequestContext& context, const Result<ByteSpan>& result,
                      Lsn committed_lsn) {
-    held_bytes_ -= FlowControl::get_held_bytes(request);
+    const HostRequest& request = context.request;
+    --unanswered_count_;
+    if (!context.is_exempt_from_flow_control) held_bytes_ -= FlowControl::get_held_bytes(request);
     if (!result) audit_refusal(router_.pool_name_, principal_, request, result.error());
     on_reply_(request, result, committed_lsn);
   }
 
-  void drop_requests() { held_bytes_ = 0; }
+  void drop_requests() {
+    unanswered_count_ = 0;
+    held_bytes_ = 0;
+  }
 
  private:
   RequestRouter& router_;
   uint64_t id_;
   Principal principal_;
+  HostKind host_kind_;
   ReplyCallback on_reply_;
+  uint64_t unanswered_count_ = 0;
   uint64_t held_bytes_ = 0;
   bool has_cancelled_ = false;
 };
@@ -86,8 +102,8 @@ void RequestRouter::update_paths() {
 }
 
 std::unique_ptr<RequestChannel> RequestRouter::open_channel(
-    const Principal& principal, RequestChannel::ReplyCallback on_reply) {
-  return std::make_unique<Channel>(*this, principal, std::move(on_reply));
+    const Principal& principal, HostKind host_kind, RequestChannel::ReplyCallback on_reply) {
+  return std::make_unique<Channel>(*this, principal, host_kind, std::move(on_reply));
 }
 
 const std::shared_ptr<const AccessView>& RequestRouter::get_access_view() {
@@ -123,13 +139,13 @@ void RequestRouter::set_offline_reason(const std::string& reason) {
 
 void RequestRouter::send_reply(const RequestContext& context, const Result<ByteSpan>& result,
                                Lsn committed_lsn) {
-  flow_control_.remove_request(context.request);
-  if (result || result.error().code != ErrorCode::kCancelled) {
+  if (!context.is_exempt_from_flow_control) flow_control_.remove_request(context.request);
+  if (result || (result.error().code != ErrorCode::kCancelled &&
+                 result.error().code != ErrorCode::kDeferred)) {
     callbacks_.on_reply(context, /*is_error=*/!result);
   }
   const auto entry = channels_.find(context.connection_id);
-  if (entry != channels_.end())
-    entry->second->deliver_reply(context.request, result, committed_lsn);
+  if (entry != channels_.end()) entry->second->deliver_reply(context, result, committed_lsn);
 }
 
 }  // namespace pairstore

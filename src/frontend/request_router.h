@@ -27,7 +27,7 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   // Also runs every detection.heartbeat_interval.
   void update_paths();
 
-  std::unique_ptr<RequestChannel> open_channel(const Principal& principal,
+  std::unique_ptr<RequestChannel> open_channel(const Principal& principal, HostKind host_kind,
                                                RequestChannel::ReplyCallback on_reply) override;
   [[nodiscard]] bool is_over_limit(uint64_t connection_bytes) const override {
     return flow_control_.is_over_limit(connection_bytes);

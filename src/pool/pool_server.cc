@@ -84,13 +84,13 @@ Status PoolServer::validate_request(const HostRequest& request, ByteSpan payload
                     request.sequence_number, request.first_unanswered);
 }
 
-void PoolServer::handle_request(const RequestContext& context, RequestPayload payload) {
+bool PoolServer::handle_request(const RequestContext& context, RequestPayload payload) {
   const HostOpcode opcode = context.request.opcode;
   if (context.credential_id != kAdministratorCredentialId) {
     if (const Status status = check_sender(state_, context); !status) {
-      if (opcode == HostOpcode::kKeepalive) return;
+      if (opcode == HostOpcode::kKeepalive) return false;
       replies_.send_read_reply(context, forward_error(status), state_.get_read_barrier_offset());
-      return;
+      return false;
     }
   }
   if (opcode != HostOpcode::kOpenSession && opcode != HostOpcode::kQuery) {
@@ -102,8 +102,7 @@ void PoolServer::handle_request(const RequestContext& context, RequestPayload pa
     case HostOpcode::kZero:
     case HostOpcode::kCommand:
     case HostOpcode::kOpenSession:
-      admission_.submit_request(context, std::move(payload));
-      break;
+      return admission_.submit_request(context, std::move(payload));
     case HostOpcode::kMapAllocation:
       read_path_.handle_map_allocation(context);
       break;
@@ -117,6 +116,7 @@ void PoolServer::handle_request(const RequestContext& context, RequestPayload pa
     case HostOpcode::kKeepalive:
       break;
   }
+  return false;
 }
 
 void PoolServer::set_writes_paused(bool is_paused) {

@@ -27,8 +27,9 @@ class PoolServer {
   // Returns an error if the frame violates the protocol, whatever the pool's state.
   static Status validate_request(const HostRequest& request, ByteSpan payload);
 
-  // Requires a valid request. A borrowed payload need not outlive the call.
-  void handle_request(const RequestContext& context, RequestPayload payload);
+  // Requires a valid request. A borrowed payload need not outlive the call. Returns true if the
+  // request waits for its volume's limit, and its reply will have is_exempt_from_flow_control.
+  bool handle_request(const RequestContext& context, RequestPayload payload);
   // Drops the connection's requests that still wait for admission. Each is answered with kCancelled
   // after the call has returned, and is not charged to its volume's limit.
   void cancel_requests(uint64_t connection_id) { admission_.cancel_requests(connection_id); }
@@ -38,6 +39,10 @@ class PoolServer {
   void request_checkpoint() { checkpointer_.request_checkpoint(); }
   void set_writes_paused(bool is_paused);
   [[nodiscard]] uint64_t get_duplicate_count() const { return write_path_.get_duplicate_count(); }
+  // Returns the volumes whose limits have recently yielded to a stock host.
+  [[nodiscard]] std::vector<VolumeId> list_yielding_volumes() const {
+    return admission_.list_yielding_volumes();
+  }
 
  private:
   const PoolState& state_;

@@ -31,6 +31,11 @@ enum class HostOpcode : uint32_t {
   kMoveQuery = 9,      // proto::MoveQuery, answered with proto::MoveQueryResult.
 };
 
+// Instead of holding the request for its volume's limit, the pool may refuse it with kDeferred. The
+// message is then the decimal number of microseconds after which to send it again, under a new
+// sequence number. Only the first transmission of a request ID may have this flag.
+inline constexpr uint32_t kAcceptsDeferralFlag = 1;
+
 // The body of a kHostRequest frame, followed by the payload.
 struct HostRequest {
   ClientId client_id;
@@ -41,7 +46,7 @@ struct HostRequest {
   uint32_t length;  // In bytes, a positive multiple of kSectorSize.
   VolumeId volume_id;
   HostOpcode opcode;
-  uint32_t reserved;
+  uint32_t flags;  // Release 0.1.0 sends 0 and ignores it.
 };
 static_assert(FixedLayout<HostRequest> && sizeof(HostRequest) == 48);
 

@@ -1,8 +1,20 @@
 #include "frontend/native/connection_limiter.h"
 
 namespace pairstore {
+namespace {
 
-Result<ConnectionSlot> ConnectionLimiter::acquire_slot(const Principal& principal) {
+// The share of connections.max_count that hosts without a valid credential may open in addition.
+constexpr uint64_t kInvalidCredentialDivisor = 4;
+
+}  // namespace
+
+Result<ConnectionSlot> ConnectionLimiter::acquire_slot(const Principal& principal,
+                                                       const AccessView* view) {
+  if (view != nullptr) {
+    valid_credential_ids_.emplace();
+    for (const HostView& host : view->hosts)
+      valid_credential_ids_->insert(host.record.credential_id());
+  }
   const CredentialId credential_id = principal.credential_id;
   const bool is_registered = !principal.is_administrator();
   const auto entry = counts_.find(credential_id);
@@ -13,18 +25,39 @@ Result<ConnectionSlot> ConnectionLimiter::acquire_slot(const Principal& principa
                       "connections.max_count_per_host",
                       principal.host_name, settings_.max_count_per_host);
   }
-  if ((is_registered ? registered_host_total_ : count) >= settings_.max_count) {
+  if (is_registered && !is_valid(credential_id)) {
+    if (count_host_connections(/*has_valid_credential=*/false) >
+        settings_.max_count / kInvalidCredentialDivisor) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the pool does not know the credential of host '{}', and has its limit of "
+                        "such connections; map a volume to the host, or renew its host file",
+                        principal.host_name);
+    }
+  } else if ((is_registered ? count_host_connections(/*has_valid_credential=*/true) : count) >=
+             settings_.max_count) {
     return make_error(ErrorCode::kUnavailable,
                       "the pool has its limit of {} connections; close some or raise "
                       "connections.max_count",
                       settings_.max_count);
   }
   ++counts_[credential_id];
-  if (is_registered) ++registered_host_total_;
-  return ConnectionSlot(nullptr, [this, credential_id, is_registered](void* /*unused*/) {
+  return ConnectionSlot(nullptr, [this, credential_id](void* /*unused*/) {
     if (--counts_[credential_id] == 0) counts_.erase(credential_id);
-    if (is_registered) --registered_host_total_;
   });
+}
+
+bool ConnectionLimiter::is_valid(CredentialId credential_id) const {
+  return !valid_credential_ids_ || valid_credential_ids_->contains(credential_id);
+}
+
+uint64_t ConnectionLimiter::count_host_connections(bool has_valid_credential) const {
+  uint64_t total = 0;
+  for (const auto& [credential_id, count] : counts_) {
+    if (credential_id != kAdministratorCredentialId &&
+        is_valid(credential_id) == has_valid_credential)
+      total += count;
+  }
+  return total;
 }
 
 }  // namespace pairstore

@@ -2,9 +2,12 @@
 
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 
 #include "base/error.h"
 #include "config/settings.h"
+#include "frontend/access_view.h"
 #include "protocol/principal.h"
 
 namespace pairstore {
@@ -14,18 +17,24 @@ using ConnectionSlot = std::shared_ptr<void>;
 
 // Bounds the host connections to one pool on one controller. The administrator's connections are
 // counted apart from those of the registered hosts, so that no host can prevent its own revocation.
+// A credential that is revoked, or that the pool does not know yet, holds none of those slots: such
+// connections share a smaller limit, within which they learn that their access is refused.
 class ConnectionLimiter {
  public:
   explicit ConnectionLimiter(const Settings::Connections& settings) : settings_(settings) {}
 
-  // Fails with kUnavailable at a limit.
-  Result<ConnectionSlot> acquire_slot(const Principal& principal);
+  // Fails with kUnavailable at a limit. view is null if the pool's hosts are not known now.
+  Result<ConnectionSlot> acquire_slot(const Principal& principal, const AccessView* view);
 
  private:
+  [[nodiscard]] bool is_valid(CredentialId credential_id) const;
+  // Of the hosts whose credentials are valid, or of the other hosts.
+  [[nodiscard]] uint64_t count_host_connections(bool has_valid_credential) const;
+
   const Settings::Connections& settings_;
   // By credential and not by name, so that a revoked credential cannot exclude its successor.
   std::map<CredentialId, uint64_t> counts_;
-  uint64_t registered_host_total_ = 0;
+  std::optional<std::set<CredentialId>> valid_credential_ids_;  // From the last view.
 };
 
 }  // namespace pairstore

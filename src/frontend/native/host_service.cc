@@ -34,7 +34,7 @@ void HostService::add_connection(std::unique_ptr<Connection> connection, bool is
       .slot = std::move(slot),
       .path = {.credential_id = principal.credential_id, .is_relayed = is_relayed}};
   host.channel = port_.open_channel(
-      principal,
+      principal, HostKind::kNative,
       [this, &host](const HostRequest& request, const Result<ByteSpan>& result, Lsn committed_lsn) {
         send_reply_frame(*host.connection, request, result, committed_lsn);
         update_flow_control(host);

@@ -53,6 +53,8 @@ class SessionClient final : public PoolClient {
                             .on_complete = std::move(on_complete)});
   }
 
+  void cancel_requests(VolumeId volume_id) override { dispatcher_.cancel_operations(volume_id); }
+
   void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,
                       Callback<Result<proto::AllocationMap>> on_complete) override {
     PAIRSTORE_CHECK(length <= kMaxMapSize);

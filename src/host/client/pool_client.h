@@ -20,6 +20,9 @@ struct PoolClientOptions {
   std::optional<Duration> request_timeout;
   // Whether close_session() leaves the writer claims with the host. Not with an instance_name.
   bool keeps_claims = false;
+  // Whether requests that exceed their volume's limit wait in this client. Otherwise they wait in
+  // the controller, as those of release 0.1.0 do, and can delay this client's other volumes.
+  bool accepts_deferral = true;
   // Whether to log stalls, relaying and permanent failures.
   bool is_logging_enabled = true;
   // Set by a client that follows a moved volume here. A session with instance_name and a higher ID
@@ -55,6 +58,9 @@ class PoolClient {
                      Callback<Status> on_complete) = 0;
   virtual void zero(VolumeId volume_id, uint64_t offset, uint64_t length,
                     Callback<Status> on_complete) = 0;
+  // Sends nothing more for the volume's unfinished reads, writes and zeroes. Each then fails with
+  // kCancelled, may have been applied in part, and is not applied after its on_complete.
+  virtual void cancel_requests(VolumeId /*volume_id*/) {}
 
   // Reports which blocks of a range hold data. length is at most kMaxMapSize.
   virtual void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,

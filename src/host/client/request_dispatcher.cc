@@ -1,6 +1,7 @@
 #include "host/client/request_dispatcher.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/test_hooks.h"
 #include "config/units.h"
@@ -9,6 +10,8 @@ namespace pairstore {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(10);
+// A deferred volume tries again at least this often, and so notices that its limit has changed.
+constexpr std::chrono::microseconds kMaxDeferral = std::chrono::milliseconds(100);
 // Expiry scans every operation, so it runs at most this often.
 constexpr Duration kDeadlineGranularity = std::chrono::milliseconds(1);
 constexpr Duration kProgressCheckInterval = std::chrono::seconds(1);
@@ -23,6 +26,7 @@ RequestDispatcher::RequestDispatcher(Runtime& runtime, const PoolLocator& pool,
     : clock_(runtime),
       pool_name_(pool.get_pool().name),
       request_timeout_(options.request_timeout),
+      accepts_deferral_(options.accepts_deferral),
       on_session_expired_(std::move(on_session_expired)),
       channel_(runtime, pool,
                {.on_new_owner = [this] { resend_requests(/*is_retry_only=*/false); },
@@ -30,6 +34,7 @@ RequestDispatcher::RequestDispatcher(Runtime& runtime, const PoolLocator& pool,
                 .on_failure = std::bind_front(&RequestDispatcher::fail_permanently, this)}),
       idle_condition_(runtime),
       retry_timer_(runtime.create_timer([this] { resend_requests(/*is_retry_only=*/true); })),
+      deferral_timer_(runtime.create_timer([this] { resume_deferred_volumes(); })),
       deadline_timer_(runtime.create_timer([this] { expire_operations(); })),
       completion_timer_(runtime.create_timer([this] { run_completions(); })),
       progress_timer_(runtime, kProgressCheckInterval, [this] { check_progress(); }) {
@@ -57,6 +62,12 @@ void RequestDispatcher::submit_without_timeout(Operation operation) {
 void RequestDispatcher::refuse_operation(Operation operation, Error error) {
   window_.add_failed_operation(std::move(operation), std::move(error));
   if (!completion_timer_->is_pending()) completion_timer_->start(kCompletionDelay);
+}
+
+void RequestDispatcher::cancel_operations(VolumeId volume_id) {
+  window_.cancel_operations(volume_id,
+                            {ErrorCode::kCancelled, "the caller has cancelled the request"});
+  completion_timer_->start(kCompletionDelay);
 }
 
 void RequestDispatcher::set_session(ClientId client_id, bool is_ready) {
@@ -120,7 +131,7 @@ void RequestDispatcher::resend_requests(bool is_retry_only) {
 void RequestDispatcher::send_request(Request& request) {
   HostRequest header = request.header;
   header.first_unanswered = window_.get_first_unanswered();
-  ++request.send_count;
+  if (++request.send_count == 1 && accepts_deferral_) header.flags |= kAcceptsDeferralFlag;
   request.needs_retry = false;
   channel_.send_request(header, request.get_payload());
   clock_.request_polling();
@@ -165,13 +176,35 @@ void RequestDispatcher::handle_error(Request& request, Error error) {
     return;
   }
   stall_detector_.record_activity();
-  if (error.code == ErrorCode::kFenced) {
+  if (error.code == ErrorCode::kDeferred) {
+    handle_deferral(request, error);
+  } else if (error.code == ErrorCode::kFenced) {
     fail_permanently(error);
   } else if (error.code == ErrorCode::kSessionExpired && request.get_operation().needs_session) {
     handle_session_expiry(request);
   } else {
     window_.finish_request(request, std::unexpected(std::move(error)));
   }
+}
+
+void RequestDispatcher::handle_deferral(Request& request, const Error& error) {
+  // This answers the first transmission. A later one cannot be deferred, and gets its own reply.
+  if (request.send_count > 1) return;
+  record_probe("client.deferred");
+  uint64_t microseconds = kMaxDeferral.count();
+  const std::string& text = error.message;
+  std::from_chars(text.data(), text.data() + text.size(), microseconds);
+  const std::chrono::microseconds delay(std::min<uint64_t>(microseconds, kMaxDeferral.count()));
+  window_.defer_request(request, clock_.get_time() + delay);
+  resume_deferred_volumes();
+}
+
+void RequestDispatcher::resume_deferred_volumes() {
+  const TimePoint now = clock_.get_time();
+  if (const auto next_time = window_.resume_deferred_volumes(now)) {
+    deferral_timer_->start(*next_time - now);
+  }
+  send_new_requests();
 }
 
 void RequestDispatcher::handle_session_expiry(Request& request) {

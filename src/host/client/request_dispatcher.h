@@ -20,6 +20,8 @@ class RequestDispatcher {
   void submit_without_timeout(Operation operation);
   // Calls on_complete with error from the event loop.
   void refuse_operation(Operation operation, Error error);
+  // See PoolClient::cancel_requests().
+  void cancel_operations(VolumeId volume_id);
   // New requests carry client_id. Those that need a session wait until is_ready.
   void set_session(ClientId client_id, bool is_ready);
   // Closes the connections, and fails every unfinished and every later operation with error.
@@ -43,6 +45,8 @@ class RequestDispatcher {
   void handle_reply(const HostReply& reply, ByteSpan payload);
   void handle_success(Request& request, ByteSpan payload);
   void handle_error(Request& request, Error error);
+  void handle_deferral(Request& request, const Error& error);
+  void resume_deferred_volumes();
   void handle_session_expiry(Request& request);
   void expire_operations();
   void run_completions();
@@ -51,6 +55,7 @@ class RequestDispatcher {
   Clock& clock_;
   std::string pool_name_;
   std::optional<Duration> request_timeout_;
+  bool accepts_deferral_;
   std::optional<Logger> logger_;
   Callback<> on_session_expired_;
   RequestWindow window_;
@@ -63,6 +68,7 @@ class RequestDispatcher {
   std::string logged_stall_reason_;  // Empty unless a stall has been logged and has not ended.
   Condition idle_condition_;
   std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> deferral_timer_;
   std::unique_ptr<Timer> deadline_timer_;
   std::unique_ptr<Timer> completion_timer_;
   PeriodicTimer progress_timer_;

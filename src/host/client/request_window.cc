@@ -10,6 +10,10 @@ uint64_t get_transfer_size(HostOpcode opcode, uint64_t length) {
   return opcode == HostOpcode::kRead || opcode == HostOpcode::kWrite ? length : kBlockSize;
 }
 
+bool is_block_transfer(HostOpcode opcode) {
+  return opcode == HostOpcode::kRead || opcode == HostOpcode::kWrite || opcode == HostOpcode::kZero;
+}
+
 uint64_t get_max_length(HostOpcode opcode) {
   if (opcode == HostOpcode::kMapAllocation) return kMaxMapSize;
   return opcode == HostOpcode::kZero ? kMaxZeroSize : kMaxTransferSize;
@@ -56,13 +60,41 @@ RequestWindow::Request* RequestWindow::issue_request(ClientId client_id, bool is
     reissues_.pop_front();
     return &request;
   }
+  if (is_session_ready && !deferred_volumes_.empty()) {
+    if (Request* request = issue_deferred_request(client_id)) return request;
+  }
   for (size_t attempt = 0; attempt < kQueueCount; ++attempt) {
     const size_t index = next_queue_index_++ % kQueueCount;
-    Queue& queue = queues_[index];
-    if (!queue.operations.empty() && queue.unanswered_bytes < kQueueBudget &&
-        (is_session_ready || index == kSessionlessQueue)) {
-      return &append_request(split_next_request(queue), client_id);
+    if (!is_session_ready && index != kSessionlessQueue) continue;
+    if (Request* request = issue_queued_request(queues_[index], client_id)) return request;
+  }
+  return nullptr;
+}
+
+RequestWindow::Request* RequestWindow::issue_deferred_request(ClientId client_id) {
+  for (auto entry = deferred_volumes_.begin(); entry != deferred_volumes_.end(); ++entry) {
+    DeferredVolume& volume = entry->second;
+    if (volume.resume_time || volume.credit_count == 0 ||
+        volume.requests.front().operation->queue->unanswered_bytes >= kQueueBudget) {
+      continue;
     }
+    --volume.credit_count;
+    Request& request = append_request(volume.requests.front(), client_id);
+    volume.requests.pop_front();
+    if (volume.requests.empty()) deferred_volumes_.erase(entry);
+    return &request;
+  }
+  return nullptr;
+}
+
+RequestWindow::Request* RequestWindow::issue_queued_request(Queue& queue, ClientId client_id) {
+  while (!queue.operations.empty() && queue.unanswered_bytes < kQueueBudget) {
+    const Request request = split_next_request(queue);
+    const auto deferred = deferred_volumes_.find(request.header.volume_id);
+    if (deferred == deferred_volumes_.end() || !is_block_transfer(request.header.opcode)) {
+      return &append_request(request, client_id);
+    }
+    deferred->second.requests.push_back(request);
   }
   return nullptr;
 }
@@ -82,15 +114,65 @@ void RequestWindow::finish_request(Request& request, Status status) {
 }
 
 void RequestWindow::reissue_request(Request& request) {
-  reissues_.push_back({.operation = request.operation, .header = request.header});
+  reissues_.push_back({.operation = request.operation,
+                       .header = request.header,
+                       .split_index = request.split_index});
   remove_request(request);
   advance_first_unanswered();
+}
+
+void RequestWindow::defer_request(Request& request, TimePoint resume_time) {
+  if (!request.operation->status) {
+    finish_request(request, {});
+    return;
+  }
+  remove_request(request);
+  DeferredVolume& volume = deferred_volumes_[request.header.volume_id];
+  volume.resume_time = resume_time;
+  volume.credit_count = 1;
+  const auto position =
+      std::ranges::upper_bound(volume.requests, request.split_index, {}, &Request::split_index);
+  volume.requests.insert(position, {.operation = request.operation,
+                                    .header = request.header,
+                                    .split_index = request.split_index});
+  advance_first_unanswered();
+}
+
+std::optional<TimePoint> RequestWindow::resume_deferred_volumes(TimePoint now) {
+  std::optional<TimePoint> next_time;
+  for (auto& [volume_id, volume] : deferred_volumes_) {
+    if (!volume.resume_time) continue;
+    if (*volume.resume_time <= now) {
+      volume.resume_time.reset();
+    } else {
+      next_time = std::min(next_time.value_or(TimePoint::max()), *volume.resume_time);
+    }
+  }
+  return next_time;
+}
+
+void RequestWindow::cancel_operations(VolumeId volume_id, const Error& error) {
+  std::vector<OperationHandle> operations;
+  for (auto operation = active_.begin(); operation != active_.end(); ++operation) {
+    if (operation->volume_id != volume_id || !is_block_transfer(operation->opcode)) continue;
+    ++operation->request_count;  // Until it is released below.
+    operations.push_back(operation);
+    record_error(operation, error);
+  }
+  if (const auto deferred = deferred_volumes_.extract(volume_id)) {
+    for (const Request& request : deferred.mapped().requests) release_operation(request.operation);
+  }
+  for (const OperationHandle operation : operations) release_operation(operation);
 }
 
 void RequestWindow::abandon_operations(TimePoint time, const Error& error) {
   const auto is_due = [time](OperationHandle operation) { return operation->deadline <= time; };
   for (Queue& queue : queues_) std::erase_if(queue.operations, is_due);
-  std::erase_if(reissues_, [&](const Request& request) { return is_due(request.operation); });
+  const auto is_request_due = [&](const Request& request) { return is_due(request.operation); };
+  std::erase_if(reissues_, is_request_due);
+  for (auto& [volume_id, volume] : deferred_volumes_)
+    std::erase_if(volume.requests, is_request_due);
+  std::erase_if(deferred_volumes_, [](const auto& entry) { return entry.second.requests.empty(); });
   for (Request& request : requests_) {
     if (request.is_finished || !is_due(request.operation)) continue;
     remove_request(request);
@@ -143,7 +225,8 @@ RequestWindow::Request RequestWindow::split_next_request(Queue& queue) {
           .header = {.offset = offset,
                      .length = static_cast<uint32_t>(length),
                      .volume_id = operation->volume_id,
-                     .opcode = operation->opcode}};
+                     .opcode = operation->opcode},
+          .split_index = ++split_count_};
 }
 
 RequestWindow::Request& RequestWindow::append_request(Request request, ClientId client_id) {
@@ -156,6 +239,10 @@ RequestWindow::Request& RequestWindow::append_request(Request request, ClientId 
 
 void RequestWindow::remove_request(Request& request) {
   request.is_finished = true;
+  if (const auto entry = deferred_volumes_.find(request.header.volume_id);
+      entry != deferred_volumes_.end() && !entry->second.resume_time) {
+    entry->second.credit_count += 2;
+  }
   request.operation->queue->unanswered_bytes -=
       get_transfer_size(request.header.opcode, request.header.length);
 }

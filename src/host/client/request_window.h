@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <list>
+#include <map>
 #include <optional>
 
 #include "protocol/host_protocol.h"
@@ -45,7 +46,8 @@ class RequestWindow {
     [[nodiscard]] bool is_mutating() const;
 
     OperationHandle operation;
-    HostRequest header;  // Without first_unanswered, which changes between transmissions.
+    HostRequest header;        // Without first_unanswered, which changes between transmissions.
+    uint64_t split_index = 0;  // Keeps the order of deferred requests.
     uint32_t send_count = 0;
     bool is_finished = false;
     bool needs_retry = false;
@@ -61,6 +63,14 @@ class RequestWindow {
   // These two invalidate request. The second has it issued again under a new request ID.
   void finish_request(Request& request, Status status);
   void reissue_request(Request& request);
+  // Invalidates request, which the pool has refused with kDeferred. It and the volume's later
+  // requests wait here until resume_time, and then start slowly. Other volumes are not delayed.
+  void defer_request(Request& request, TimePoint resume_time);
+  // Returns the next time at which to call it, if a volume still waits.
+  std::optional<TimePoint> resume_deferred_volumes(TimePoint now);
+  // The volume's reads, writes and zeroes send no further request, and fail with error once those
+  // already sent are answered.
+  void cancel_operations(VolumeId volume_id, const Error& error);
   // Fails every operation whose deadline is at or before time, without waiting for its replies.
   void abandon_operations(TimePoint time, const Error& error);
   // Calls on_complete of the operations that had finished before the call.
@@ -83,14 +93,23 @@ class RequestWindow {
     Queue* queue = nullptr;
     bool is_queued = false;
     uint64_t issued_length = 0;
-    size_t request_count = 0;  // Unfinished, in requests_ and reissues_.
+    size_t request_count = 0;  // Unfinished, in requests_, reissues_ and deferred_volumes_.
     Status status;             // The first error of any of its requests.
   };
 
+  struct DeferredVolume {
+    std::deque<Request> requests;  // By split_index. Not empty.
+    std::optional<TimePoint> resume_time;
+    size_t credit_count = 0;  // The requests that may be issued. Each answer adds two.
+  };
+
+  Request* issue_deferred_request(ClientId client_id);
+  // Returns nullptr if the queue has no request that may be sent now.
+  Request* issue_queued_request(Queue& queue, ClientId client_id);
   OperationHandle allocate_operation(Operation operation);
-  static Request split_next_request(Queue& queue);
+  Request split_next_request(Queue& queue);
   Request& append_request(Request request, ClientId client_id);
-  static void remove_request(Request& request);
+  void remove_request(Request& request);
   void advance_first_unanswered();
   static void record_error(OperationHandle operation, Error error);
   void release_operation(OperationHandle operation);
@@ -100,8 +119,10 @@ class RequestWindow {
   std::list<OperationState> unused_;  // Recycled, so that an operation allocates nothing.
   std::array<Queue, kQueueCount> queues_;
   size_t next_queue_index_ = 0;
+  uint64_t split_count_ = 0;
   std::deque<Request> requests_;  // The first has the sequence number first_unanswered_.
   std::deque<Request> reissues_;
+  std::map<VolumeId, DeferredVolume> deferred_volumes_;
   uint64_t first_unanswered_ = 1;
   // Of the last abandoned request that mutates. Nothing is issued until first_unanswered_ has
   // passed it, so the pool refuses it once it has applied any later write.

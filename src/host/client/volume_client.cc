@@ -45,6 +45,10 @@ class VolumeClient final : public PoolClient {
                      .on_complete = std::move(on_complete)});
   }
 
+  void cancel_requests(VolumeId /*volume_id*/) override {
+    location_.client->cancel_requests(location_.volume_id);
+  }
+
   void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,
                       Callback<Result<proto::AllocationMap>> on_complete) override {
     auto on_reply = [=, this, location = location_, on_complete = std::move(on_complete)](

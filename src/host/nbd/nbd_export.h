@@ -17,6 +17,8 @@ struct NbdExport {
 // by one request. Memory in use is that of unanswered requests and of replies not yet sent.
 struct NbdLimits {
   size_t max_connection_count = 2048;
+  // An export may use its equal share of this regardless of the others, so a client that does not
+  // read its replies, or a volume that waits for its limit, cannot stall other volumes.
   uint64_t total_memory_bytes = 256 * kMiB;
   uint64_t connection_memory_bytes = 16 * kMiB;
   // A connection may use this much regardless of total_memory_bytes, so that clients that do not

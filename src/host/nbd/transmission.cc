@@ -35,6 +35,7 @@ Transmission::Transmission(Clock& clock, std::unique_ptr<Stream> stream, const N
       admission_(admission),
       stop_condition_(clock) {
   stream_->set_handler(*this);
+  admission_.add_client(negotiated_.export_index);
 }
 
 Task<Status> Transmission::serve_requests() {
@@ -43,6 +44,8 @@ Task<Status> Transmission::serve_requests() {
   while (state_ != State::kStopped || request_bytes_ > 0) co_await stop_condition_.wait();
   admission_.unblock_export(negotiated_.export_index);
   while (memory_bytes_ > 0) co_await stop_condition_.wait();
+  if (stream_) admission_.remove_client(negotiated_.export_index);
+  stream_.reset();
   co_return status_;
 }
 
@@ -73,8 +76,13 @@ size_t Transmission::handle_data(ByteSpan data) {
 void Transmission::handle_drain() { update_memory_use(); }
 
 void Transmission::handle_close(const Error& /*error*/) {
+  // After NBD_CMD_DISC, the protocol requires that the requests are still executed.
+  const bool is_abandoned = state_ != State::kStopped;
   stream_.reset();
   stop_reading();
+  const bool was_last_client = admission_.remove_client(negotiated_.export_index);
+  // Abandoned requests must not use the volume's limit, nor delay the next connection.
+  if (was_last_client && is_abandoned) volume_.client->cancel_requests(volume_.volume_id);
 }
 
 // The client's previous connection may be closed but still have writes in its socket buffer. A
@@ -197,7 +205,8 @@ void Transmission::finish_request(const Request& request, const Status& status,
 
 void Transmission::update_memory_use() {
   const uint64_t bytes = request_bytes_ + (stream_ ? stream_->get_queued_bytes() : 0);
-  admission_.update_memory_use(std::exchange(memory_bytes_, bytes), bytes);
+  admission_.update_memory_use(negotiated_.export_index, std::exchange(memory_bytes_, bytes),
+                               bytes);
   if (state_ == State::kStopped) {
     stop_condition_.notify_all();
   } else if (state_ == State::kAwaitingAdmission && can_admit_request()) {

@@ -7,8 +7,11 @@
 namespace pairstore {
 namespace {
 
-// An idle volume may use this much of its limit at once.
-constexpr Duration kLimitBurst = std::chrono::milliseconds(100);
+// A request that accepts deferral waits at most this long for its volume's limit.
+constexpr Duration kMaxUndeferredDelay = std::chrono::milliseconds(20);
+// Beyond this much memory in the waiting requests of stock hosts, limits yield.
+constexpr uint64_t kMaxExemptBytes = 256 * kMiB;
+constexpr Duration kYieldReportDuration = std::chrono::minutes(1);
 constexpr Duration kMinPacingWindow = std::chrono::milliseconds(50);
 constexpr Duration kPacingBurst = std::chrono::milliseconds(1);
 // Paced requests are admitted this far ahead of the rate, so that they share system calls.
@@ -22,31 +25,11 @@ bool is_block_write(const HostRequest& request) {
   return request.opcode == HostOpcode::kWrite || request.opcode == HostOpcode::kZero;
 }
 
-bool has_rate_limit(const proto::VolumeLimits& limits) {
-  return limits.requests_per_second() != 0 || limits.bytes_per_second() != 0;
-}
-
-uint64_t get_transferred_bytes(const HostRequest& request) {
-  return request.opcode == HostOpcode::kZero ? 0 : request.length;
+uint64_t get_exempt_bytes(const QueuedRequest& request) {
+  return request.context.is_exempt_from_flow_control ? sizeof(request) + request.payload.size() : 0;
 }
 
 }  // namespace
-
-AdmissionQueue::LimitedVolume::LimitedVolume(const proto::VolumeLimits& limits)
-    : requests_per_second(limits.requests_per_second()),
-      bytes_per_second(limits.bytes_per_second()),
-      limiter(kLimitBurst) {}
-
-bool AdmissionQueue::LimitedVolume::has_rates_of(const proto::VolumeLimits& limits) const {
-  return requests_per_second == limits.requests_per_second() &&
-         bytes_per_second == limits.bytes_per_second();
-}
-
-void AdmissionQueue::LimitedVolume::charge_request(const HostRequest& request, TimePoint now) {
-  limiter.charge_cost(std::max(divide_by_rate(1, requests_per_second),
-                               divide_by_rate(get_transferred_bytes(request), bytes_per_second)),
-                      now);
-}
 
 AdmissionQueue::AdmissionQueue(const Dependencies& dependencies)
     : dependencies_(dependencies),
@@ -54,25 +37,26 @@ AdmissionQueue::AdmissionQueue(const Dependencies& dependencies)
       catalog_(dependencies.state.get_catalog()),
       timer_(clock_.create_timer([this] { admit_queued_requests(); })) {}
 
-void AdmissionQueue::submit_request(const RequestContext& context, RequestPayload payload) {
-  if (dependencies_.write_path.try_answer_without_record(context)) return;
+bool AdmissionQueue::submit_request(const RequestContext& context, RequestPayload payload) {
+  if (dependencies_.write_path.try_answer_without_record(context)) return false;
   QueuedRequest request{
       .context = context, .payload = std::move(payload), .arrival_index = arrival_count_++};
   const proto::VolumeLimits& limits = catalog_.get_limits(context.request.volume_id);
   if (LimitedVolume* volume = find_or_add_limited_volume(context, limits)) {
     const TimePoint now = clock_.get_time();
-    const TimePoint ready_time = volume->limiter.get_ready_time();
-    if (!volume->requests.empty() || ready_time > now) {
-      record_probe("volume.throttled");
-      request.payload.retain();
-      volume->requests.push_back(std::move(request));
-      release_times_.emplace(ready_time, context.request.volume_id);
-      schedule_admission_at(ready_time);
-      return;
+    const Duration delay = volume->get_delay(now);
+    if (delay > kMaxUndeferredDelay && (context.request.flags & kAcceptsDeferralFlag) != 0) {
+      defer_request(request, delay);
+      return false;
+    }
+    if (!volume->is_empty() || delay > Duration::zero()) {
+      hold_for_limit(*volume, std::move(request));
+      return context.is_from_stock_host;
     }
     volume->charge_request(context.request, now);
   }
   admit_request(request, get_volume_weight(limits));
+  return false;
 }
 
 void AdmissionQueue::cancel_requests(uint64_t connection_id) {
@@ -93,9 +77,18 @@ void AdmissionQueue::set_paused(bool is_paused) {
   admit_queued_requests();
 }
 
-AdmissionQueue::LimitedVolume* AdmissionQueue::find_or_add_limited_volume(
-    const RequestContext& context, const proto::VolumeLimits& limits) {
-  if (!has_rate_limit(limits)) return nullptr;
+std::vector<VolumeId> AdmissionQueue::list_yielding_volumes() const {
+  std::vector<VolumeId> volume_ids;
+  const TimePoint earliest_time = clock_.get_time() - kYieldReportDuration;
+  for (const auto& [volume_id, volume] : limited_volumes_) {
+    if (volume.get_last_yield_time() > earliest_time) volume_ids.push_back(volume_id);
+  }
+  return volume_ids;
+}
+
+LimitedVolume* AdmissionQueue::find_or_add_limited_volume(const RequestContext& context,
+                                                          const proto::VolumeLimits& limits) {
+  if (!LimitedVolume::has_rate_limit(limits)) return nullptr;
   const HostRequest& request = context.request;
   const bool is_write = is_block_write(request);
   const bool is_host_read =
@@ -108,22 +101,44 @@ AdmissionQueue::LimitedVolume* AdmissionQueue::find_or_add_limited_volume(
   return &limited_volumes_.try_emplace(request.volume_id, limits).first->second;
 }
 
-// What was charged at the old rates is forgotten, so a change takes effect at once.
+void AdmissionQueue::defer_request(const QueuedRequest& request, Duration delay) {
+  record_probe("volume.deferred");
+  // The clients of a shared volume return in a varying order, so that the nearest cannot starve the
+  // others.
+  constexpr uint64_t kHashMultiplier = 0x9e3779b97f4a7c15;
+  const Duration jitter((request.arrival_index * kHashMultiplier) % kMaxUndeferredDelay.count());
+  dependencies_.replies.send_immediate_reply(
+      request.context,
+      make_error(ErrorCode::kDeferred, "{}", (delay - jitter) / std::chrono::microseconds(1)));
+}
+
+void AdmissionQueue::hold_for_limit(LimitedVolume& volume, QueuedRequest request) {
+  record_probe("volume.throttled");
+  const VolumeId volume_id = request.context.request.volume_id;
+  request.context.is_exempt_from_flow_control = request.context.is_from_stock_host;
+  exempt_bytes_ += get_exempt_bytes(request);
+  release_times_.erase({volume.get_release_time(), volume_id});
+  // The new request stays, because the caller must learn of its exemption before its reply.
+  while (request.context.is_exempt_from_flow_control && exempt_bytes_ > kMaxExemptBytes &&
+         !volume.is_empty()) {
+    release_front_request(volume, clock_.get_time());
+  }
+  volume.push_request(std::move(request));
+  release_times_.emplace(volume.get_release_time(), volume_id);
+  schedule_admission_at(volume.get_release_time());
+}
+
 void AdmissionQueue::apply_changed_limits() {
   const uint64_t metadata_version = dependencies_.state.get_metadata_version();
   if (std::exchange(limits_metadata_version_, metadata_version) == metadata_version) return;
-  const TimePoint now = clock_.get_time();
+  release_times_.clear();
   for (auto& [volume_id, volume] : limited_volumes_) {
-    const proto::VolumeLimits& limits = catalog_.get_limits(volume_id);
-    if (volume.has_rates_of(limits)) continue;
-    release_times_.erase({volume.limiter.get_ready_time(), volume_id});
-    volume.requests_per_second = limits.requests_per_second();
-    volume.bytes_per_second = limits.bytes_per_second();
-    volume.limiter.reset_balance(now);
-    if (!volume.requests.empty()) release_times_.emplace(now, volume_id);
+    volume.set_limits(catalog_.get_limits(volume_id), clock_.get_time());
+    if (!volume.is_empty()) release_times_.emplace(volume.get_release_time(), volume_id);
   }
   std::erase_if(limited_volumes_, [this](const auto& entry) {
-    return entry.second.requests.empty() && !has_rate_limit(catalog_.get_limits(entry.first));
+    return entry.second.is_empty() &&
+           !LimitedVolume::has_rate_limit(catalog_.get_limits(entry.first));
   });
 }
 
@@ -136,17 +151,21 @@ void AdmissionQueue::release_limited_requests() {
     const VolumeId volume_id = release_times_.begin()->second;
     release_times_.erase(release_times_.begin());
     LimitedVolume& volume = limited_volumes_.at(volume_id);
-    QueuedRequest request = std::move(volume.requests.front());
-    volume.requests.pop_front();
-    released_bytes += get_record_size(get_transferred_bytes(request.context.request));
-    if (!dependencies_.write_path.try_answer_without_record(request.context)) {
-      volume.charge_request(request.context.request, now);
-      admit_request(request, get_volume_weight(catalog_.get_limits(volume_id)));
-    }
-    if (!volume.requests.empty())
-      release_times_.emplace(volume.limiter.get_ready_time(), volume_id);
+    released_bytes += release_front_request(volume, now);
+    if (!volume.is_empty()) release_times_.emplace(volume.get_release_time(), volume_id);
   }
   if (!release_times_.empty()) schedule_admission_at(release_times_.begin()->first);
+}
+
+uint64_t AdmissionQueue::release_front_request(LimitedVolume& volume, TimePoint now) {
+  QueuedRequest request = volume.pop_request();
+  const HostRequest& header = request.context.request;
+  exempt_bytes_ -= get_exempt_bytes(request);
+  if (!dependencies_.write_path.try_answer_without_record(request.context)) {
+    volume.charge_request(header, now);
+    admit_request(request, get_volume_weight(catalog_.get_limits(header.volume_id)));
+  }
+  return get_record_size(LimitedVolume::get_transferred_bytes(header));
 }
 
 void AdmissionQueue::admit_request(QueuedRequest& request, uint64_t weight) {
@@ -253,10 +272,14 @@ void AdmissionQueue::remove_cancelled_requests() {
     return true;
   };
   fair_queue_.remove_requests(collect_if_cancelled);
-  for (auto entry = release_times_.begin(); entry != release_times_.end();) {
-    std::deque<QueuedRequest>& requests = limited_volumes_.at(entry->second).requests;
-    std::erase_if(requests, collect_if_cancelled);
-    entry = requests.empty() ? release_times_.erase(entry) : std::next(entry);
+  for (const auto& [release_time, volume_id] : std::exchange(release_times_, {})) {
+    LimitedVolume& volume = limited_volumes_.at(volume_id);
+    volume.remove_requests([&](const QueuedRequest& request) {
+      const bool is_cancelled = collect_if_cancelled(request);
+      if (is_cancelled) exempt_bytes_ -= get_exempt_bytes(request);
+      return is_cancelled;
+    });
+    if (!volume.is_empty()) release_times_.emplace(volume.get_release_time(), volume_id);
   }
   cancelled_before_.clear();
   for (const RequestContext& context : cancelled_contexts) {

@@ -2,8 +2,7 @@
 
 #include <map>
 
-#include "base/rate_limiter.h"
-#include "pool/requests/fair_queue.h"
+#include "pool/requests/limited_volume.h"
 #include "pool/requests/read_path.h"
 #include "pool/requests/write_path.h"
 
@@ -16,7 +15,12 @@ namespace pairstore {
 //   3. a move that slows or holds its volume, and pool space.
 //
 // Reasons 1 and 3 delay only one volume. A request without a reason to wait is executed inside
-// submit_request(), and its payload is not copied. The front ends' flow control bounds the queue.
+// submit_request(), and its payload is not copied.
+//
+// A limit must not delay the other volumes of a connection, whose flow control and sequence numbers
+// they share. So a client that accepts it gets kDeferred instead of a long wait, and a stock host's
+// waiting requests count against a memory budget of this queue instead of flow control. The front
+// ends' flow control bounds all other requests.
 class AdmissionQueue {
  public:
   struct Dependencies {
@@ -32,8 +36,9 @@ class AdmissionQueue {
 
   explicit AdmissionQueue(const Dependencies& dependencies);
 
-  // For kRead, kWrite, kZero, kCommand and kOpenSession.
-  void submit_request(const RequestContext& context, RequestPayload payload);
+  // For kRead, kWrite, kZero, kCommand and kOpenSession. Returns true if it has set
+  // RequestContext::is_exempt_from_flow_control for the reply.
+  bool submit_request(const RequestContext& context, RequestPayload payload);
   // Answers the connection's waiting requests with kCancelled, after the call has returned.
   void cancel_requests(uint64_t connection_id);
   // Call when a reason to wait may have ended, such as after a checkpoint.
@@ -43,23 +48,18 @@ class AdmissionQueue {
   // While paused, nothing is journaled.
   void set_paused(bool is_paused);
 
+  // Returns the volumes whose limits have recently yielded to a stock host.
+  [[nodiscard]] std::vector<VolumeId> list_yielding_volumes() const;
+
  private:
-  struct LimitedVolume {
-    explicit LimitedVolume(const proto::VolumeLimits& limits);
-
-    [[nodiscard]] bool has_rates_of(const proto::VolumeLimits& limits) const;
-    void charge_request(const HostRequest& request, TimePoint now);
-
-    uint64_t requests_per_second;
-    uint64_t bytes_per_second;
-    RateLimiter limiter;
-    std::deque<QueuedRequest> requests;
-  };
-
   // Returns null if no limit applies to the request.
   LimitedVolume* find_or_add_limited_volume(const RequestContext& context,
                                             const proto::VolumeLimits& limits);
+  void defer_request(const QueuedRequest& request, Duration delay);
+  void hold_for_limit(LimitedVolume& volume, QueuedRequest request);
   void apply_changed_limits();
+  // Returns the size of the request.
+  uint64_t release_front_request(LimitedVolume& volume, TimePoint now);
   void release_limited_requests();
   // For a request that its volume's limit no longer delays.
   void admit_request(QueuedRequest& request, uint64_t weight);
@@ -75,9 +75,10 @@ class AdmissionQueue {
   const VolumeCatalog& catalog_;
 
   std::map<VolumeId, LimitedVolume> limited_volumes_;
-  // The limited volumes that have requests, by the ready time of their limiter.
+  // The limited volumes that have requests, by LimitedVolume::get_release_time().
   absl::btree_set<std::pair<TimePoint, VolumeId>> release_times_;
   uint64_t limits_metadata_version_ = 0;  // That limited_volumes_ was last compared with.
+  uint64_t exempt_bytes_ = 0;  // Of the limited requests that are exempt from flow control.
 
   FairQueue fair_queue_;
   std::optional<RateLimiter> pacing_;  // While the journal is more than half full.

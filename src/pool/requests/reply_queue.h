@@ -18,6 +18,11 @@ struct RequestContext {
   HostRequest request;
   TimePoint arrival_time;
   CredentialId credential_id;  // Of the connection's principal.
+  // The host's protocol has command timeouts and no request IDs. Its front end sends no request
+  // twice, so the duplicate table is not consulted.
+  bool is_from_stock_host = false;
+  // Set by the pool on a stock host's request that waits for its volume's limit.
+  bool is_exempt_from_flow_control = false;
 };
 
 // Returns the blocks that the request touches.

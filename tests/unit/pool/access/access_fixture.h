@@ -45,7 +45,7 @@ class AccessFixture : public testing::Test {
   std::unique_ptr<PoolClient> connect_as(const proto::HostRecord& host,
                                          const std::string& instance_name = "") {
     return create_pool_client(cluster_.get_runtime(), get_pool_as(host),
-                              {.instance_name = instance_name});
+                              {.instance_name = instance_name, .accepts_deferral = false});
   }
 
   Status administer(const std::function<void(proto::Command&)>& fill_command) {
