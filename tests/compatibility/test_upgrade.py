@@ -98,14 +98,25 @@ def test_mixed_pair_never_mirrors_and_loses_nothing(unstarted_cluster, released,
     released.run("takeover", "pair0-b")
     released.run_dev("kill", "pair0-b-watchdog", "pair0-b")
     cluster.run_dev("start", "pair0-b", "pair0-b-watchdog")
-    cluster.wait_for_pools(state="online", current_owner="pair0-a", takeover_possible=False)
+    cluster.wait_for_pools(mirror_state="in_sync", takeover_possible=True)
+    released.run_dev("kill", "pair0-a")
+    cluster.wait_for_pools(state="online", current_owner="pair0-b")
+    released.run_dev("start", "pair0-a")
     for writer in writers:
         writer.wait_for_progress(1000)
-    assert all(pool["mirror_state"] != "in_sync" for pool in cluster.get_pools())
+    for pool in cluster.get_pools():
+        assert (pool["current_owner"], pool["mirror_state"]) == ("pair0-b", "stale")
+    assert "older release" in cluster.run("status").stdout
 
     released.stop()
     cluster.run_dev("up")
     fail_over_and_verify(cluster, writers)
+
+
+def test_rolling_restart_refuses_a_released_pair(unstarted_cluster, released):
+    result = unstarted_cluster.run("rolling-restart", expected_status=1)
+    assert "restart all nodes of its pair together" in result.stderr
+    released.wait_for_pools(mirror_state="in_sync", epoch=1)
 
 
 def test_released_hosts_use_a_new_cluster(cluster, release_directory, start_writer):
