@@ -5,6 +5,8 @@
 
 #include <system_error>
 
+#include "base/directory_sync.h"
+
 namespace pairstore {
 
 Status write_private_file(const std::string& path, std::string_view contents) {
@@ -18,7 +20,7 @@ Status write_private_file(const std::string& path, std::string_view contents) {
     unlink(temporary_path.c_str());
   }
   if (file >= 0) close(file);
-  return status;
+  return status ? sync_parent_directories(path) : status;
 }
 
 }  // namespace pairstore

@@ -29,6 +29,13 @@ struct Settings {
     Duration keepalive_interval = std::chrono::seconds(1);
   } watchdog;
 
+  struct Journal {
+    // Whether a record is also written to the disk log before it is committed, so that it survives
+    // the power loss of both controllers. Turn it off only if the journal is in non-volatile
+    // memory.
+    bool sync = true;
+  } journal;
+
   struct Takeover {
     StaleMirrorPolicy on_stale_mirror = StaleMirrorPolicy::kOffline;
   } takeover;

@@ -169,6 +169,8 @@ proto::PeerStatus Coordinator::get_peer_status() const {
   status.set_has_mailbox(standby_.get_mailbox_status().has_value());
   status.set_can_take_pool(standby_.get_readiness().has_value());
   status.set_is_journal_indexed(replica_.is_indexed);
+  status.set_is_journal_committed(replica_.is_indexed &&
+                                  replica_.committed == replica_.get_ring().get_head());
   status.set_is_giveback_manual(planned_takeover_epoch_ == get_record().epoch());
   *status.mutable_journal_head() = encode_position(replica_.get_ring().get_head());
   for (size_t index = 0; index < kShelfCount; ++index) {

@@ -33,8 +33,9 @@ bool extend_over_records(JournalRing& ring, uint64_t end_offset) {
   }
 }
 
+// Reads until the chain ends or has reached end_offset.
 Task<> read_log_disk(Clock& clock, Duration vote_timeout, ShelfReservation& reservation,
-                     size_t shelf_index, LogCopy& copy) {
+                     size_t shelf_index, uint64_t end_offset, LogCopy& copy) {
   // The third shelf answers a moment after the majority, and may hold the only undamaged copy.
   const TimePoint deadline = clock.get_time() + vote_timeout;
   while (!reservation.is_voting(shelf_index)) {
@@ -47,7 +48,7 @@ Task<> read_log_disk(Clock& clock, Duration vote_timeout, ShelfReservation& rese
   const uint64_t start_offset = ring.get_head().offset;
   uint64_t offset = align_down(start_offset, kBlockSize);
   uint64_t max_length = kFirstReadSize;
-  while (extend_over_records(ring, offset)) {
+  while (extend_over_records(ring, offset) && ring.get_head().offset < end_offset) {
     const uint64_t length =
         ring.get_contiguous_bytes(offset, std::min(offset + max_length, ring.get_offset_limit()))
             .size();
@@ -67,7 +68,24 @@ Task<> read_log_disk(Clock& clock, Duration vote_timeout, ShelfReservation& rese
   copy.disk_id = disk_id;
 }
 
-Status check_log_majority(const proto::MailboxRecord& record, const std::deque<LogCopy>& copies) {
+using LogCopies = std::deque<LogCopy>;
+
+Task<LogCopies> read_log_disks(Clock& clock, const Settings& settings, uint64_t capacity,
+                               ShelfReservation& reservation, JournalPosition start,
+                               uint64_t end_offset) {
+  LogCopies copies;
+  std::vector<Task<>> reads;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    LogCopy& copy = copies.emplace_back(capacity);
+    copy.ring.reset(start);
+    reads.push_back(read_log_disk(clock, settings.detection.heartbeat_interval, reservation, index,
+                                  end_offset, copy));
+  }
+  for (const Task<>& read : reads) co_await read;
+  co_return copies;
+}
+
+Status check_log_majority(const proto::MailboxRecord& record, const LogCopies& copies) {
   size_t readable_count = 0;
   size_t valid_count = 0;
   for (size_t index = 0; index < kShelfCount; ++index) {
@@ -100,6 +118,29 @@ Task<> copy_chain(Clock& clock, const JournalRing& source, JournalRing& ring) {
   }
 }
 
+// Extends ring over the parts of the disk log that earlier epochs wrote, as far as it lacks them.
+// Each part ends at a committed position, so any chain that reaches that position is correct.
+Task<Status> merge_earlier_parts(Clock& clock, const Settings& settings, JournalRing& ring,
+                                 ShelfReservation& reservation,
+                                 const proto::MailboxRecord& record) {
+  const auto& starts = record.earlier_disk_log_starts();
+  for (int index = 0; index < starts.size(); ++index) {
+    const JournalPosition start = std::max(decode_position(starts[index]), ring.get_tail());
+    const JournalPosition end =
+        decode_position(index + 1 < starts.size() ? starts[index + 1] : record.disk_log_start());
+    if (end <= start || ring.contains(end) || !ring.contains(start)) continue;
+    LogCopies copies = co_await read_log_disks(clock, settings, ring.get_capacity(), reservation,
+                                               start, end.offset);
+    const auto copy = std::ranges::find_if(
+        copies, [&](const LogCopy& candidate) { return candidate.ring.contains(end); });
+    if (copy == copies.end()) co_return check_log_majority(record, copies);
+    record_probe("recovery.adopted_earlier_disk_log");
+    copy->ring.truncate_suffix(end);
+    co_await copy_chain(clock, copy->ring, ring);
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint) {
@@ -110,30 +151,30 @@ Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint)
   }
 }
 
-Task<Result<bool>> merge_disk_log(Clock& clock, const Settings& settings, JournalRing& ring,
-                                  ShelfReservation& reservation,
-                                  const proto::MailboxRecord& record) {
+Task<Result<JournalPosition>> merge_disk_log(Clock& clock, const Settings& settings,
+                                             JournalRing& ring, ShelfReservation& reservation,
+                                             const proto::MailboxRecord& record,
+                                             std::optional<JournalPosition> fallback) {
+  const Status merged = co_await merge_earlier_parts(clock, settings, ring, reservation, record);
+  if (!merged) co_return forward_error(merged);
   const JournalPosition committed = decode_position(record.committed());
   const JournalPosition log_start =
       std::max(decode_position(record.disk_log_start()), ring.get_tail());
   if (!ring.contains(log_start)) {
     record_probe("recovery.gap_before_disk_log");
-    co_return false;
+    co_return committed;
   }
-
-  std::deque<LogCopy> copies;
-  std::vector<Task<>> reads;
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    LogCopy& copy = copies.emplace_back(ring.get_capacity());
-    copy.ring.reset(log_start);
-    reads.push_back(
-        read_log_disk(clock, settings.detection.heartbeat_interval, reservation, index, copy));
-  }
-  for (const Task<>& read : reads) co_await read;
+  const LogCopies copies =
+      co_await read_log_disks(clock, settings, ring.get_capacity(), reservation, log_start,
+                              std::numeric_limits<uint64_t>::max());
 
   // A chain without the committed position belongs to an abandoned epoch, however high that is.
   const auto get_rank = [&](const JournalRing& chain) {
-    return std::pair(committed <= log_start || chain.contains(committed), chain.get_head());
+    const auto reaches_position = [&](const JournalPosition& position) {
+      return chain.contains(std::max(position, log_start));
+    };
+    return std::tuple(reaches_position(committed), fallback && reaches_position(*fallback),
+                      chain.get_head());
   };
   const JournalRing& newest = std::ranges::max_element(copies, {}, [&](const LogCopy& copy) {
                                 return get_rank(copy.ring);
@@ -144,9 +185,9 @@ Task<Result<bool>> merge_disk_log(Clock& clock, const Settings& settings, Journa
   }
   if (const Status status = check_log_majority(record, copies); !status)
     co_return forward_error(status);
-  const auto is_included = [&](const LogCopy& copy) { return ring.contains(copy.ring.get_head()); };
-  // The scanned chain needs no such check. If it was replaced, a later epoch has abandoned its end.
-  co_return std::ranges::all_of(copies, is_included);
+  if (!fallback || ring.contains(committed)) co_return committed;
+  record_probe("takeover.uses_fallback");
+  co_return std::max(*fallback, log_start);
 }
 
 }  // namespace pairstore

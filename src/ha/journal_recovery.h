@@ -11,12 +11,13 @@ namespace pairstore {
 // Resets ring to checkpoint, and extends it over the chain of records in its memory.
 Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint);
 
-// Completes a scanned ring from the disk log of a record that is not in_sync. On success, the ring
-// has every committed record if it contains record.committed(). Fails if fewer than two valid log
-// disks could be read, after merging those that could: with kDataLoss if one has been replaced.
-// Returns true if the ring now includes the chain of every log disk that was read.
-Task<Result<bool>> merge_disk_log(Clock& clock, const Settings& settings, JournalRing& ring,
-                                  ShelfReservation& reservation,
-                                  const proto::MailboxRecord& record);
+// Completes a scanned ring from the disk log, and returns a position such that the ring has every
+// committed record if it contains that position: record.committed(), or fallback if no copy of the
+// journal reaches it. Fails if fewer than two valid log disks could be read, after merging those
+// that could: with kDataLoss if one has been replaced.
+Task<Result<JournalPosition>> merge_disk_log(Clock& clock, const Settings& settings,
+                                             JournalRing& ring, ShelfReservation& reservation,
+                                             const proto::MailboxRecord& record,
+                                             std::optional<JournalPosition> fallback);
 
 }  // namespace pairstore

@@ -1,5 +1,10 @@
 #include "ha/ownership.h"
 
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
 namespace pairstore {
 namespace {
 
@@ -9,6 +14,11 @@ proto::Reservation make_reservation(const NodeContext& node) {
   reservation.set_holder_incarnation(node.incarnation);
   reservation.set_home_owner(node.is_home_owner() ? node.get_name() : node.get_partner_name());
   return reservation;
+}
+
+Task<> store_result(Task<Status> task, std::optional<Status>& result, Condition& condition) {
+  result = co_await task;
+  condition.notify_all();
 }
 
 }  // namespace
@@ -24,7 +34,7 @@ Result<std::optional<PoolKey>> get_pool_key(const NodeContext& node,
 Ownership::Ownership(const NodeContext& node, Callback<> on_end)
     : node_(node),
       on_end_(std::move(on_end)),
-      commit_condition_(node.runtime),
+      condition_(node.runtime),
       mailbox_(node.runtime, node.pool, node.shelves, node.replica.journal, make_reservation(node),
                {.on_shelf_change = [this](size_t index) { handle_shelf_change(index); },
                 .on_check_confirmed = [this] { handle_replication_progress(); },
@@ -32,6 +42,48 @@ Ownership::Ownership(const NodeContext& node, Callback<> on_end)
 
 Ownership::~Ownership() {
   if (store_) store_->close();  // The worker uses memory of server_.
+}
+
+std::bitset<kShelfCount> Ownership::get_reserved_shelves() {
+  std::bitset<kShelfCount> shelves;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    shelves[index] = mailbox_.get_reservation().get_shelf_state(index).has_value();
+  }
+  return shelves;
+}
+
+Task<> Ownership::wait_for_shelves(std::function<bool()> predicate) {
+  co_await condition_.wait_until(std::move(predicate),
+                                 node_.get_settings().detection.shelf_timeout);
+}
+
+Task<Status> Ownership::limit_wait_for_disks(Task<Status> task, Duration timeout) {
+  std::optional<Status> result;
+  const Task<> watched_task = store_result(std::move(task), result, condition_);
+  while (true) {
+    co_await condition_.wait_until([&] { return result.has_value(); }, timeout);
+    if (result) co_return *result;
+    const std::vector<std::string> names = list_unavailable_shelves();
+    if (names.empty()) continue;
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "{0} cannot open the store without the data disks of {1}; restore those "
+                         "disks or the path from {0} to them",
+                         node_.get_name(), fmt::join(names, " and "));
+  }
+}
+
+// A shelf counts as unavailable if one of its data disks has failed.
+std::vector<std::string> Ownership::list_unavailable_shelves() {
+  std::vector<std::string> names;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    const auto& state = mailbox_.get_reservation().get_shelf_state(index);
+    const auto has_failed = [](const proto::DiskInfo& disk) { return !disk.failure().empty(); };
+    if (!state ||
+        std::ranges::any_of(state->disks() | std::views::drop(kFirstDataDiskIndex), has_failed)) {
+      names.push_back(node_.shelves[index]->get_name());
+    }
+  }
+  return names;
 }
 
 Task<Status> Ownership::open_store() {
@@ -76,7 +128,7 @@ Task<bool> Ownership::wait_until_journal_committed(Duration timeout) {
     return node_.replica.committed == node_.replica.get_ring().get_head();
   };
   is_commit_awaited_ = true;
-  co_await commit_condition_.wait_until([&] { return is_committed() || !is_in_sync(); }, timeout);
+  co_await condition_.wait_until([&] { return is_committed() || !is_in_sync(); }, timeout);
   is_commit_awaited_ = false;
   co_return is_committed() && is_in_sync();
 }
@@ -102,6 +154,7 @@ void Ownership::end_epoch(const Error& cause) {
 }
 
 void Ownership::handle_shelf_change(size_t shelf_index) {
+  condition_.notify_all();
   if (mailbox_.is_repairing(shelf_index)) {
     node_.logger.make_event_logger("disk").log_warning(
         "{} has an empty or rolled-back disk; repairing it",
@@ -114,7 +167,7 @@ void Ownership::handle_shelf_change(size_t shelf_index) {
 
 void Ownership::handle_replication_progress() {
   if (server_) server_->handle_replication_progress();
-  if (is_commit_awaited_) commit_condition_.notify_all();
+  if (is_commit_awaited_) condition_.notify_all();
 }
 
 void Ownership::request_checkpoint() {

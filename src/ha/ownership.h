@@ -20,6 +20,13 @@ class Ownership {
   Ownership& operator=(const Ownership&) = delete;
   ~Ownership();
 
+  [[nodiscard]] std::bitset<kShelfCount> get_reserved_shelves();
+  // Evaluates predicate whenever a shelf changes, for at most detection.shelf_timeout.
+  Task<> wait_for_shelves(std::function<bool()> predicate);
+  // The store waits for unavailable disks without a limit. Returns the result of task, or cancels
+  // it and fails if it takes longer than timeout while a disk is unavailable.
+  Task<Status> limit_wait_for_disks(Task<Status> task, Duration timeout);
+
   // Requires that the mailbox's record has a majority under this epoch.
   Task<Status> open_store();
   // Requires an open store and an indexed replica.
@@ -43,6 +50,7 @@ class Ownership {
  private:
   void handle_shelf_change(size_t shelf_index);
   void handle_replication_progress();
+  [[nodiscard]] std::vector<std::string> list_unavailable_shelves();
   void request_checkpoint();
   Task<> commit_store_root(std::string root);
 
@@ -50,7 +58,7 @@ class Ownership {
   Callback<> on_end_;
   std::optional<Error> end_cause_;
   bool is_commit_awaited_ = false;
-  Condition commit_condition_;
+  Condition condition_;
   Mailbox mailbox_;
   std::unique_ptr<StoreProxy> store_;
   std::unique_ptr<Replicator> replicator_;

@@ -7,14 +7,69 @@
 namespace pairstore {
 namespace {
 
-// Returns the position after which records must be written to the disk log before a reply may
-// depend on them.
+// Bounds the record's size. At the limit, a new owner writes the disk log's last part again.
+constexpr int kMaxEarlierDiskLogStartCount = 16;
+
+// Returns the newest position that is known to be committed.
 JournalPosition get_disk_log_start(const proto::MailboxRecord& adopted, const NewOwner& owner) {
   const JournalPosition checkpoint = decode_position(adopted.checkpoint());
   if (owner.has_lost_data) return checkpoint;
-  if (owner.can_keep_mirror) return owner.head;
   if (!is_in_sync(adopted)) return std::max(checkpoint, decode_position(adopted.disk_log_start()));
+  if (owner.can_keep_mirror) return owner.head;
   return std::max(decode_position(adopted.committed()), owner.committed.value_or(checkpoint));
+}
+
+// Returns the starts of the parts of the adopted disk log that are still needed before log_start.
+std::vector<JournalPosition> list_earlier_starts(const proto::MailboxRecord& adopted,
+                                                 const NewOwner& owner, JournalPosition log_start) {
+  const JournalPosition checkpoint = decode_position(adopted.checkpoint());
+  std::vector<JournalPosition> starts;
+  // A log that is not complete yet gets its first part from the new owner.
+  if (owner.is_sync_enabled) starts.push_back(checkpoint);
+  if (!is_in_sync(adopted) || adopted.is_disk_log_complete()) {
+    for (const proto::JournalPosition& start : adopted.earlier_disk_log_starts()) {
+      starts.push_back(std::max(checkpoint, decode_position(start)));
+    }
+    starts.push_back(std::max(checkpoint, decode_position(adopted.disk_log_start())));
+  }
+  std::erase_if(starts, [&](const JournalPosition& start) { return start >= log_start; });
+  starts.erase(std::ranges::unique(starts).begin(), starts.end());
+  return starts;
+}
+
+void set_disk_log(const proto::MailboxRecord& adopted, const NewOwner& owner,
+                  proto::MailboxRecord& record) {
+  JournalPosition log_start = get_disk_log_start(adopted, owner);
+  std::vector<JournalPosition> earlier_starts = list_earlier_starts(adopted, owner, log_start);
+  if (std::ssize(earlier_starts) > kMaxEarlierDiskLogStartCount && adopted.is_disk_log_complete()) {
+    log_start = earlier_starts.back();
+    earlier_starts.pop_back();
+  }
+  *record.mutable_disk_log_start() = encode_position(log_start);
+  record.clear_earlier_disk_log_starts();
+  for (const JournalPosition& start : earlier_starts) {
+    *record.add_earlier_disk_log_starts() = encode_position(start);
+  }
+  const bool is_journal_empty = owner.head == decode_position(adopted.checkpoint());
+  record.set_is_disk_log_complete(
+      owner.is_sync_enabled &&
+      (is_journal_empty || (adopted.is_disk_log_complete() && !owner.has_lost_data)));
+}
+
+void set_fallback(const proto::MailboxRecord& adopted, proto::MailboxRecord& record) {
+  proto::MailboxRecord::Fallback& fallback = *record.mutable_fallback();
+  if (is_in_sync(adopted) || !adopted.has_fallback()) {
+    fallback.Clear();
+    *fallback.mutable_committed() = adopted.committed();
+  }
+  if (!is_in_sync(adopted)) {
+    // The disk log may hold chains that this takeover abandons. Once it has committed the adopted
+    // chain, the fallback could not tell that chain from those.
+    fallback.set_blocks_commits(true);
+  } else if (!adopted.is_disk_log_complete()) {
+    fallback.add_journal_ids(adopted.owner_journal_id());
+    fallback.add_journal_ids(adopted.partner_journal_id());
+  }
 }
 
 }  // namespace
@@ -28,22 +83,31 @@ proto::MailboxRecord make_ownership_record(const proto::MailboxRecord& adopted,
     record.set_partner_journal_id(adopted.owner_journal_id());
     record.set_is_giveback_manual(owner.is_giveback_manual);
   }
-  const bool keeps_mirror = owner.can_keep_mirror && !owner.has_lost_data;
-  record.set_mirror_state(keeps_mirror ? proto::MIRROR_STATE_IN_SYNC : proto::MIRROR_STATE_STALE);
   if (!owner.wrapped_pool_key.empty()) record.set_wrapped_pool_key(owner.wrapped_pool_key);
-  if (owner.has_lost_data) record.set_data_generation(adopted.data_generation() + 1);
+  if (owner.has_lost_data) {
+    record.set_data_generation(adopted.data_generation() + 1);
+    record.set_data_loss_epoch(owner.epoch);
+  }
 
-  const JournalPosition log_start = get_disk_log_start(adopted, owner);
-  *record.mutable_disk_log_start() = encode_position(log_start);
+  set_disk_log(adopted, owner, record);
   // The former owner may have acknowledged any record up to the head.
   *record.mutable_committed() = encode_position(owner.head);
-  if (owner.has_lost_data || log_start == owner.head) {
+  const bool is_head_committed = decode_position(record.disk_log_start()) == owner.head;
+  if (owner.has_lost_data || is_head_committed) {
     record.clear_fallback();
-  } else if (is_in_sync(adopted) || !adopted.has_fallback()) {
-    *record.mutable_fallback()->mutable_committed() = adopted.committed();
-    if (is_in_sync(adopted)) record.mutable_fallback()->set_journal_id(record.partner_journal_id());
+  } else {
+    set_fallback(adopted, record);
   }
+  const bool keeps_mirror = owner.can_keep_mirror && !owner.has_lost_data && is_head_committed &&
+                            record.is_disk_log_complete() == owner.is_sync_enabled;
+  record.set_mirror_state(keeps_mirror ? proto::MIRROR_STATE_IN_SYNC : proto::MIRROR_STATE_STALE);
   return record;
+}
+
+JournalPosition get_first_committed_position(const proto::MailboxRecord& record,
+                                             bool is_sync_enabled) {
+  const bool must_complete_log = is_sync_enabled && !record.is_disk_log_complete();
+  return decode_position(must_complete_log ? record.checkpoint() : record.disk_log_start());
 }
 
 }  // namespace pairstore

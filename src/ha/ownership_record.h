@@ -12,12 +12,14 @@ namespace pairstore {
 // What the new owner knows besides the adopted record.
 struct NewOwner {
   std::string name;
+  Epoch epoch = 0;
   uint64_t journal_id = 0;
   JournalPosition head;  // The end of the recovered journal.
   // Set if this process has mirrored or owned the pool: a position that it knows to be committed.
   std::optional<JournalPosition> committed;
   // The former owner has handed the pool over, and its journal is identical.
   bool can_keep_mirror = false;
+  bool is_sync_enabled = false;  // The setting journal.sync.
   bool has_lost_data = false;
   bool is_giveback_manual = false;
   std::string wrapped_pool_key;  // Empty unless the pool is new and encrypted.
@@ -27,9 +29,13 @@ inline bool is_in_sync(const proto::MailboxRecord& record) {
   return record.mirror_state() == proto::MIRROR_STATE_IN_SYNC;
 }
 
-// The result's disk_log_start is the committed position that the new epoch starts from. The mailbox
-// sets the epoch and the version.
+// The mailbox sets the result's epoch and version.
 proto::MailboxRecord make_ownership_record(const proto::MailboxRecord& adopted,
                                            const NewOwner& owner);
+
+// Returns the position after which the owner that wrote record must copy its journal to the disk
+// log before a reply may depend on it.
+JournalPosition get_first_committed_position(const proto::MailboxRecord& record,
+                                             bool is_sync_enabled);
 
 }  // namespace pairstore

@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "ha/journal_recovery.h"
+#include "ha/ownership_record.h"
 #include "journal/position_encoding.h"
 
 namespace pairstore {
@@ -12,6 +13,7 @@ namespace {
 constexpr int kPersistentFailureRetryPeriods = 3;
 constexpr int kBackoffsPerHeartbeat = 4;
 constexpr int kMaxBackoffFactor = 256;
+constexpr int kMaxStoreTimeoutFactor = 32;
 
 Status make_starting_error() {
   return make_error(ErrorCode::kUnavailable, "the controller is starting");
@@ -54,8 +56,8 @@ Task<> Standby::poll_mailbox() {
 
 std::optional<TakeoverRequest> Standby::decide_takeover() {
   if (node_.runtime.get_time() < next_attempt_time_) return std::nullopt;
-  const bool is_retry =
-      takeover_error_ && mailbox_status_ && check_takeover_allowed(node_, record_, {});
+  const bool is_retry = takeover_error_ && mailbox_status_ &&
+                        check_takeover_allowed(node_, record_, {}) && check_shelves(record_);
   if (!readiness_ && !is_retry) return std::nullopt;
   auto reason = record_.current_owner() == node_.get_name() ? find_reason_as_owner()
                                                             : find_reason_as_partner();
@@ -71,6 +73,10 @@ Duration Standby::get_poll_delay() const {
   return backoff > Duration::zero() ? std::min(backoff, interval) : interval;
 }
 
+Duration Standby::get_store_timeout() const {
+  return store_timeout_factor_ * node_.get_settings().detection.shelf_timeout;
+}
+
 void Standby::stop_mirroring() {
   receiver_.reset();
   waiting_receiver_.reset();
@@ -84,6 +90,7 @@ void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Er
   if (record) {
     record_ = *record;
     readiness_ = {};
+    store_timeout_factor_ = 1;
   }
 
   // Two takeovers keep preempting each other until one delay exceeds the duration of a takeover.
@@ -93,6 +100,8 @@ void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Er
   Duration delay{node_.runtime.generate_random() % static_cast<uint64_t>(max_delay.count())};
   if (!cause.is_retryable() && cause.code != ErrorCode::kReservationConflict) {
     takeover_error_ = cause;
+    // The remaining disks may only be slow.
+    store_timeout_factor_ = std::min(2 * store_timeout_factor_, kMaxStoreTimeoutFactor);
     readiness_ = std::unexpected(cause);
     delay += kPersistentFailureRetryPeriods * detection.peer_timeout;
   }
@@ -117,6 +126,10 @@ void Standby::accept_mirror(std::unique_ptr<MirrorReceiver> receiver,
   if (status) {
     receiver_.reset();
     scanned_checkpoint_.reset();
+    // A resync replaces the journal's ID, but none of its committed records.
+    if (!is_mutation_enabled("retained-journal-id")) {
+      node_.replica.journal.set_retained_journal_id(find_fallback_journal_id(node_, record));
+    }
     status = receiver->accept();
   }
   if (status) {
@@ -131,18 +144,28 @@ void Standby::accept_mirror(std::unique_ptr<MirrorReceiver> receiver,
   }
 }
 
+Status Standby::check_shelves(const proto::MailboxRecord& record) const {
+  std::bitset<kShelfCount> reachable_shelves;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    reachable_shelves[index] = reader_.get_shelf_state(index).has_value();
+  }
+  return check_data_reachable(node_, record, reachable_shelves);
+}
+
 Task<Status> Standby::evaluate_readiness(const proto::MailboxRecord& record) {
   if (Status status = check_takeover_allowed(node_, record, {}); !status) co_return status;
+  if (Status status = check_shelves(record); !status) co_return status;
   if (takeover_error_) co_return std::unexpected(*takeover_error_);
-  if (record.mirror_state() != proto::MIRROR_STATE_IN_SYNC || node_.replica.is_indexed)
+  if (!is_in_sync(record) || node_.replica.is_indexed || !has_current_journal_id(node_, record)) {
     co_return Status();
+  }
 
   const JournalPosition checkpoint = decode_position(record.checkpoint());
   if (scanned_checkpoint_ != checkpoint) {
     co_await scan_journal(node_.runtime, node_.replica.get_ring(), checkpoint);
     scanned_checkpoint_ = checkpoint;
   }
-  co_return check_journal_complete(node_, record);
+  co_return record.is_disk_log_complete() ? Status() : check_journal_complete(node_, record);
 }
 
 std::optional<std::string> Standby::find_reason_as_owner() {

@@ -23,6 +23,9 @@ class Standby {
   // The time until the next poll is due, if nothing changes.
   [[nodiscard]] Duration get_poll_delay() const;
 
+  // How long the next takeover waits for the store while a disk is unavailable.
+  [[nodiscard]] Duration get_store_timeout() const;
+
   // Step 2 of a takeover.
   void stop_mirroring();
   // An epoch of this controller has ended. record is the last one that it wrote, if it served.
@@ -40,6 +43,7 @@ class Standby {
 
  private:
   void accept_mirror(std::unique_ptr<MirrorReceiver> receiver, const proto::MailboxRecord& record);
+  [[nodiscard]] Status check_shelves(const proto::MailboxRecord& record) const;
   Task<Status> evaluate_readiness(const proto::MailboxRecord& record);
   [[nodiscard]] std::optional<std::string> find_reason_as_owner();
   [[nodiscard]] std::optional<std::string> find_reason_as_partner() const;
@@ -59,6 +63,7 @@ class Standby {
   std::optional<JournalPosition> scanned_checkpoint_;
   // Why the last attempt to take the pool failed, if repeating it is unlikely to help.
   std::optional<Error> takeover_error_;
+  int store_timeout_factor_ = 1;
   int backoff_factor_ = 1;
   TimePoint next_attempt_time_;
   // Until then, an owner that does not serve leaves an in_sync pool to its partner.

@@ -9,27 +9,38 @@
 #include "ha/standby.h"
 #include "ha/takeover_trace.h"
 #include "journal/position_encoding.h"
+#include "pool/state/record_replayer.h"
+#include "protocol/feature_level.h"
 
 namespace pairstore {
 namespace {
 
 constexpr size_t kReplayedRecordsPerYield = 4096;
 
-// True if, by the record, every committed record was written to this controller's journal.
+}  // namespace
+
 bool has_current_journal_id(const NodeContext& node, const proto::MailboxRecord& record) {
   const uint64_t journal_id = node.replica.journal.get_journal_id();
   if (record.current_owner() == node.get_name()) return journal_id == record.owner_journal_id();
   return is_in_sync(record) && journal_id == record.partner_journal_id();
 }
 
-}  // namespace
+uint64_t find_fallback_journal_id(const NodeContext& node, const proto::MailboxRecord& record) {
+  const JournalRegion& journal = node.replica.journal;
+  for (const uint64_t journal_id : record.fallback().journal_ids()) {
+    if (journal_id == journal.get_journal_id() || journal_id == journal.get_retained_journal_id()) {
+      return journal_id;
+    }
+  }
+  return 0;
+}
 
 // Step 1.
 Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecord& record,
                               const TakeoverRequest& request) {
   const std::string& owner = record.current_owner();
   if (const auto key = get_pool_key(node, record); !key) return forward_error(key);
-  if (request.accept_data_loss) return {};
+  if (request.accept_data_loss || record.is_disk_log_complete()) return {};
   if (is_in_sync(record)) {
     if (has_current_journal_id(node, record)) return {};
     return make_error(ErrorCode::kFailedPrecondition,
@@ -48,6 +59,21 @@ Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecor
                     node.get_name(), owner, owner);
 }
 
+Status check_data_reachable(const NodeContext& node, const proto::MailboxRecord& record,
+                            std::bitset<kShelfCount> reachable_shelves) {
+  if (record.current_owner() == node.get_name() || is_mutation_enabled("required-shelves"))
+    return {};
+  const std::bitset<kShelfCount> required_shelves(record.required_shelf_mask());
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (!required_shelves[index] || reachable_shelves[index]) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "{0} cannot reach {1}, and the other shelves lack some of the pool's data; "
+                      "restore the path from {0} to {1}, or wait until {2} has rebuilt that data",
+                      node.get_name(), node.shelves[index]->get_name(), record.current_owner());
+  }
+  return {};
+}
+
 Status check_journal_complete(const NodeContext& node, const proto::MailboxRecord& record) {
   const JournalRing& ring = node.replica.get_ring();
   if (ring.contains(decode_position(record.committed()))) return {};
@@ -62,9 +88,10 @@ Status check_journal_complete(const NodeContext& node, const proto::MailboxRecor
 namespace {
 
 // Step 3, the fence. Returns the record that the new epoch has adopted.
-Task<Result<proto::MailboxRecord>> reserve_epoch(const NodeContext& node, Mailbox& mailbox,
+Task<Result<proto::MailboxRecord>> reserve_epoch(const NodeContext& node, Ownership& ownership,
                                                  const TakeoverRequest& request) {
   record_probe("takeover.started");
+  Mailbox& mailbox = ownership.get_mailbox();
   // A shelf that has received this request rejects all I/O of the former owner.
   mailbox.get_reservation().reserve_shelves();
   const Status status = co_await mailbox.adopt_record(request.observed_epoch);
@@ -80,49 +107,61 @@ Task<Result<proto::MailboxRecord>> reserve_epoch(const NodeContext& node, Mailbo
     record_probe("takeover.refused_after_reserve");
     co_return make_error(ErrorCode::kUnavailable, "{}", allowed.error().message);
   }
+  if (request.accept_data_loss) co_return adopted;
+  // The third shelf answers a moment after the majority.
+  const auto check_shelves = [&] {
+    return check_data_reachable(node, adopted, ownership.get_reserved_shelves());
+  };
+  const auto has_required_shelves = [&] { return check_shelves().has_value(); };
+  co_await ownership.wait_for_shelves(has_required_shelves);
+  if (const Status reachable = check_shelves(); !reachable) co_return forward_error(reachable);
   co_return adopted;
 }
 
 // Since the takeover that set the fallback, every commit has gone to the disk log. Each earlier one
-// is in the disk log too, or else in the journal that the fallback names.
-bool can_use_fallback(const NodeContext& node, const proto::MailboxRecord& record) {
-  const proto::MailboxRecord::Fallback& fallback = record.fallback();
-  return record.has_fallback() && (!fallback.has_journal_id() ||
-                                   fallback.journal_id() == node.replica.journal.get_journal_id());
+// is in the disk log too, or else in the journals that the fallback names.
+std::optional<JournalPosition> find_usable_fallback(const NodeContext& node,
+                                                    const proto::MailboxRecord& record) {
+  const bool has_earlier_commits =
+      record.fallback().journal_ids().empty() || find_fallback_journal_id(node, record) != 0;
+  if (!record.has_fallback() || !has_earlier_commits) return std::nullopt;
+  return decode_position(record.fallback().committed());
 }
 
-// Step 4. Leaves the ring with every record that can be found after the checkpoint. Lowers the
-// committed position of adopted if it turns out to name a record that was never committed.
+// Step 4. Leaves the ring with every record that can be found after the checkpoint, and fails with
+// kDataLoss if a committed one may be missing.
 Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
-                             proto::MailboxRecord& adopted) {
+                             const proto::MailboxRecord& adopted) {
   Replica& replica = node.replica;
   const JournalPosition checkpoint = decode_position(adopted.checkpoint());
-  replica.is_indexed = replica.is_indexed && has_current_journal_id(node, adopted) &&
-                       replica.get_ring().contains(checkpoint);
-  if (replica.is_indexed) co_return Status();
-
-  co_await scan_journal(node.runtime, replica.get_ring(), checkpoint);
-  if (is_in_sync(adopted)) co_return Status();
-
-  record_probe("takeover.reads_disk_log");
-  if (!is_mutation_enabled("mailbox-write-back")) {
+  const bool is_current = has_current_journal_id(node, adopted);
+  replica.is_indexed = replica.is_indexed && is_current && replica.get_ring().contains(checkpoint);
+  if (!replica.is_indexed) co_await scan_journal(node.runtime, replica.get_ring(), checkpoint);
+  const Status local_status = check_journal_complete(node, adopted);
+  if (replica.is_indexed) co_return local_status;
+  if (is_in_sync(adopted)) {
+    if (is_current && local_status) co_return Status();
+    if (!adopted.is_disk_log_complete()) {
+      co_return make_error(
+          ErrorCode::kDataLoss, "{}",
+          local_status ? "the journal is not current" : local_status.error().message);
+    }
+  } else if (!is_mutation_enabled("mailbox-write-back")) {
     mailbox.update_record([](proto::MailboxRecord& /*record*/) {});
     co_await mailbox.wait_until_durable();
   }
-  const Result<bool> has_all_chains = co_await merge_disk_log(
-      node.runtime, node.get_settings(), replica.get_ring(), mailbox.get_reservation(), adopted);
-  if (!has_all_chains) {
-    // The owner's own journal stands in for log disks that have been replaced.
-    const bool is_log_redundant = has_all_chains.error().code == ErrorCode::kDataLoss &&
-                                  has_current_journal_id(node, adopted);
-    co_return is_log_redundant ? Status() : forward_error(has_all_chains);
+
+  record_probe("takeover.reads_disk_log");
+  const Result<JournalPosition> required = co_await merge_disk_log(
+      node.runtime, node.get_settings(), replica.get_ring(), mailbox.get_reservation(), adopted,
+      find_usable_fallback(node, adopted));
+  if (required && replica.get_ring().contains(*required)) co_return Status();
+  // The owner's own journal stands in for log disks that have been replaced.
+  const bool is_log_redundant = is_current && !is_in_sync(adopted);
+  if (!required && !(is_log_redundant && required.error().code == ErrorCode::kDataLoss)) {
+    co_return forward_error(required);
   }
-  if (*has_all_chains && can_use_fallback(node, adopted) &&
-      !check_journal_complete(node, adopted)) {
-    record_probe("takeover.uses_fallback");
-    *adopted.mutable_committed() = adopted.fallback().committed();
-  }
-  co_return Status();
+  co_return check_journal_complete(node, adopted);
 }
 
 // True after a handover: the former owner is running, and its journal is identical to this one.
@@ -130,17 +169,21 @@ bool can_keep_mirror(const NodeContext& node, const proto::MailboxRecord& record
   const proto::PeerStatus* partner = node.partner.find_standby_status(record.epoch());
   return is_in_sync(record) && partner != nullptr && partner->can_take_pool() &&
          partner->is_journal_indexed() &&
+         (partner->is_journal_committed() || !record.is_disk_log_complete()) &&
+         get_feature_level(*partner) >= get_required_mirror_level(get_feature_level(record)) &&
          decode_position(partner->journal_head()) == node.replica.get_ring().get_head();
 }
 
-NewOwner describe_new_owner(const NodeContext& node, const proto::MailboxRecord& adopted,
-                            bool has_lost_data) {
+NewOwner describe_new_owner(const NodeContext& node, Epoch epoch,
+                            const proto::MailboxRecord& adopted, bool has_lost_data) {
   const Replica& replica = node.replica;
   const proto::PeerStatus* partner = node.partner.find_standby_status(adopted.epoch());
   NewOwner owner{.name = node.get_name(),
+                 .epoch = epoch,
                  .journal_id = replica.journal.get_journal_id(),
                  .head = replica.get_ring().get_head(),
                  .can_keep_mirror = can_keep_mirror(node, adopted),
+                 .is_sync_enabled = node.get_settings().journal.sync,
                  .has_lost_data = has_lost_data,
                  .is_giveback_manual = partner != nullptr && partner->is_giveback_manual()};
   if (replica.is_indexed) owner.committed = replica.committed;
@@ -163,7 +206,7 @@ Task<> write_ownership_record(Mailbox& mailbox, const proto::MailboxRecord& adop
   co_await mailbox.wait_until_durable();
 }
 
-// Step 6. Builds the index, the catalog and the duplicate table, unless mirroring has kept them
+// Builds the index, the catalog and the duplicate table, unless mirroring has kept them
 // current.
 Task<Status> replay_journal(const NodeContext& node, Store& store, JournalPosition checkpoint) {
   Replica& replica = node.replica;
@@ -174,16 +217,34 @@ Task<Status> replay_journal(const NodeContext& node, Store& store, JournalPositi
   record_probe("takeover.replays_journal");
   const Result<Bytes> metadata = co_await store.read_metadata();
   if (!metadata) co_return forward_error(metadata);
-  if (Status status = replica.state.load_checkpoint(*metadata); !status) co_return status;
+  RecordReplayer replayer(replica.state);
+  if (Status status = replayer.load_checkpoint(*metadata); !status) co_return status;
   const JournalRing& ring = replica.get_ring();
   for (uint64_t offset = checkpoint.offset; offset < ring.get_head().offset;) {
     const Record record = ring.get_record(offset);
-    std::ignore = replica.state.apply_record(record);  // The duplicate table keeps the result.
+    if (Status status = replayer.replay_record(record); !status) co_return status;
     offset = record.end.offset;
     if (record.header.lsn % kReplayedRecordsPerYield == 0)
       co_await yield_to_event_loop(node.runtime);
   }
   co_return Status();
+}
+
+// Step 6.
+Task<Status> load_pool(const NodeContext& node, Ownership& ownership, JournalPosition checkpoint,
+                       TakeoverTrace& trace) {
+  Status status = co_await ownership.open_store();
+  if (!status) co_return status;
+  trace.finish_phase("open");
+  co_return co_await replay_journal(node, ownership.get_store(), checkpoint);
+}
+
+// Undoes step 5, under which nothing has been journaled, so that the former owner can return.
+Task<> restore_adopted_record(Mailbox& mailbox, const proto::MailboxRecord& adopted) {
+  if (adopted.epoch() == 0 || is_mutation_enabled("ownership-restore")) co_return;
+  record_probe("takeover.restores_record");
+  mailbox.replace_record(adopted);
+  co_await mailbox.wait_until_durable();
 }
 
 // Step 7.
@@ -214,17 +275,15 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
   standby.stop_mirroring();
 
   // Step 3: fence the former owner at the shelves, and check the record again.
-  Result<proto::MailboxRecord> reserved = co_await reserve_epoch(node, mailbox, request);
+  const Result<proto::MailboxRecord> reserved = co_await reserve_epoch(node, ownership, request);
   if (!reserved) co_return forward_error(reserved);
-  proto::MailboxRecord& adopted = *reserved;
+  const proto::MailboxRecord& adopted = *reserved;
   trace.finish_phase("fence");
 
   // Step 4: find the end of the journal, and make sure that nothing before it is missing.
   status = co_await recover_journal(node, mailbox, adopted);
   if (!status && status.error().code != ErrorCode::kDataLoss) co_return forward_error(status);
-  if (status) status = check_journal_complete(node, adopted);
-  const bool has_lost_data =
-      !status || (is_in_sync(adopted) && !has_current_journal_id(node, adopted));
+  const bool has_lost_data = !status;
   TakeoverResult result;
   if (has_lost_data) {
     record_probe("takeover.gap");
@@ -235,21 +294,21 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
   trace.finish_phase("recover");
 
   // Step 5: become the owner.
-  const proto::MailboxRecord record =
-      make_ownership_record(adopted, describe_new_owner(node, adopted, has_lost_data));
+  const proto::MailboxRecord record = make_ownership_record(
+      adopted, describe_new_owner(node, ownership.get_epoch(), adopted, has_lost_data));
   co_await write_ownership_record(mailbox, adopted, record);
   record_probe("takeover.record_written");
-  if (has_lost_data) node.logger.log_error("{}", result.data_loss);
   trace.finish_phase("record");
 
   // Step 6: open the checkpoint, and apply the journal to it in memory.
-  status = co_await ownership.open_store();
-  if (!status) co_return forward_error(status);
-  trace.finish_phase("open");
-  status =
-      co_await replay_journal(node, ownership.get_store(), decode_position(adopted.checkpoint()));
-  if (!status) co_return forward_error(status);
-  node.replica.committed = decode_position(record.disk_log_start());
+  Task<Status> load = load_pool(node, ownership, decode_position(adopted.checkpoint()), trace);
+  status = co_await ownership.limit_wait_for_disks(std::move(load), standby.get_store_timeout());
+  if (!status) {
+    co_await restore_adopted_record(mailbox, adopted);
+    co_return forward_error(status);
+  }
+  if (has_lost_data) node.logger.log_error("{}", result.data_loss);
+  node.replica.committed = get_first_committed_position(record, node.get_settings().journal.sync);
   node.replica.is_indexed = true;
   trace.finish_phase("replay");
 

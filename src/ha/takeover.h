@@ -29,6 +29,16 @@ struct TakeoverResult {
 Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecord& record,
                               const TakeoverRequest& request);
 
+// Fails if record names another owner, which has data that the shelves in reachable_shelves lack.
+Status check_data_reachable(const NodeContext& node, const proto::MailboxRecord& record,
+                            std::bitset<kShelfCount> reachable_shelves);
+
+// True if, by the record, every committed record was written to this controller's journal.
+bool has_current_journal_id(const NodeContext& node, const proto::MailboxRecord& record);
+
+// Returns the ID under which the record's fallback names this controller's journal, or 0.
+uint64_t find_fallback_journal_id(const NodeContext& node, const proto::MailboxRecord& record);
+
 // Fails with kDataLoss unless the replica's scanned ring reaches the record's committed position.
 Status check_journal_complete(const NodeContext& node, const proto::MailboxRecord& record);
 

@@ -66,6 +66,7 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
     record_probe("journal.distrusted_after_reboot");
     header.journal_id = generate_journal_id(runtime);
     header.acknowledged = {};
+    header.retained_journal_id = 0;
   }
   header.controller_name_crc = controller_name_crc;
   region.journal_id_ = header.journal_id;

@@ -38,6 +38,13 @@ class JournalRegion {
   [[nodiscard]] const JournalRing& get_ring() const { return ring_; }
   [[nodiscard]] uint64_t get_journal_id() const { return journal_id_; }
   void set_journal_id(uint64_t journal_id) { get_header().journal_id = journal_id_ = journal_id; }
+  // An earlier ID whose committed records the ring still holds, or 0.
+  [[nodiscard]] uint64_t get_retained_journal_id() const {
+    return get_header().retained_journal_id;
+  }
+  void set_retained_journal_id(uint64_t journal_id) {
+    get_header().retained_journal_id = journal_id;
+  }
   // Nil until the controller has read the pool's mailbox.
   [[nodiscard]] Uuid& get_pool_uuid() { return get_header().pool_uuid; }
   // Call before a commit or a reply depends on the ring's records up to position. A scan that ends
@@ -68,8 +75,9 @@ class JournalRegion {
     AcknowledgedPosition acknowledged;
     Uuid pool_uuid;
     uint64_t controller_name_crc;
+    uint64_t retained_journal_id;
   };
-  static_assert(FixedLayout<Header> && sizeof(Header) == 144);
+  static_assert(FixedLayout<Header> && sizeof(Header) == 152);
 
   explicit JournalRegion(std::unique_ptr<MappedRegion> mapping)
       : mapping_(std::move(mapping)), ring_(mapping_->get_bytes().subspan(kBlockSize)) {}

@@ -3,6 +3,7 @@
 #include "cli/cluster_options.h"
 #include "cli/commands/commands.h"
 #include "cli/dev/local_cluster.h"
+#include "config/config_file.h"
 
 namespace pairstore {
 namespace {
@@ -29,6 +30,19 @@ Command add_dev_command(Command& dev, DevArguments& arguments, const std::string
   return command;
 }
 
+Status print_usage_notes(const std::string& directory) {
+  const std::filesystem::path path = std::filesystem::canonical(directory) / kClusterFileName;
+  const Result<ClusterConfig> config = load_cluster_config(path);
+  if (!config) return forward_error(config);
+  if (!config->settings.journal.sync) {
+    fmt::print(
+        "journal.sync is false: the journal files stand in for non-volatile memory, so a power "
+        "loss can lose acknowledged writes. `--set journal.sync=true` prevents that.\n");
+  }
+  fmt::print("The cluster is online. To use it:\n  export PAIRSTORE_CONFIG='{}'\n", path.string());
+  return {};
+}
+
 void add_up_command(Command& dev, const SharedDevArguments& arguments) {
   Command up = add_dev_command(dev, *arguments, "up", "Create or restart the cluster");
   const Option pairs = up.add_option("--pairs", arguments->pair_count, "Controller pairs")
@@ -38,12 +52,8 @@ void add_up_command(Command& dev, const SharedDevArguments& arguments) {
   up.set_action([=] {
     GeneratorOptions options = get_options();
     if (pairs.is_given()) options.pair_count = arguments->pair_count;
-    Status started = arguments->get_cluster().start_cluster(options, arguments->timeout);
-    if (started) {
-      fmt::print("The cluster is online. To use it:\n  export PAIRSTORE_CONFIG='{}'\n",
-                 (std::filesystem::canonical(arguments->directory) / kClusterFileName).string());
-    }
-    return started;
+    const Status started = arguments->get_cluster().start_cluster(options, arguments->timeout);
+    return started ? print_usage_notes(arguments->directory) : started;
   });
 }
 

@@ -27,7 +27,7 @@ class LocalCluster {
                                        uint64_t bytes_per_second) const;
 
  private:
-  [[nodiscard]] Status create_cluster(const GeneratorOptions& options) const;
+  [[nodiscard]] Status create_cluster(GeneratorOptions options) const;
   [[nodiscard]] Status restart_cluster(const GeneratorOptions& options) const;
   // An empty role matches every node.
   [[nodiscard]] Result<std::vector<ClusterNode>> find_nodes(const std::vector<std::string>& names,

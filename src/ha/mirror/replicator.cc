@@ -32,6 +32,7 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
       disk_log_(node.runtime, ring_, mailbox.get_reservation(),
                 node.logger.make_event_logger("disk"),
                 [this] {
+                  if (has_unlogged_records_) condition_.notify_all();
                   advance_commit();
                   request_commit();
                 }),
@@ -39,11 +40,12 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
       tick_timer_(node.runtime, node.get_settings().detection.heartbeat_interval,
                   [this] { handle_tick(); }),
       condition_(node.runtime) {
-  if (mailbox_.get_record().mirror_state() == proto::MIRROR_STATE_IN_SYNC) {
-    is_mirror_required_ = true;
-    connect_mirror(/*is_continuation=*/true);
-  } else {
+  const proto::MailboxRecord& record = mailbox_.get_record();
+  is_in_sync_durable_ = is_mirror_required_ = record.mirror_state() == proto::MIRROR_STATE_IN_SYNC;
+  if (is_in_sync_durable_) connect_mirror(/*is_continuation=*/true);
+  if (!is_in_sync_durable_ || record.is_disk_log_complete()) {
     disk_log_.start(node_.replica.committed.offset);
+    inherited_records_task_ = log_inherited_records();
   }
   flush_timer_->start(Duration::zero());
   task_ = run_mirror_states();
@@ -112,6 +114,28 @@ void Replicator::handle_partner_change() {
   condition_.notify_all();
 }
 
+Task<> Replicator::log_inherited_records() {
+  const proto::MailboxRecord& record = mailbox_.get_record();
+  const bool is_sync_enabled = node_.get_settings().journal.sync;
+  const uint64_t end_offset = record.committed().offset();
+  has_unlogged_records_ = true;
+  is_commit_blocked_ =
+      record.fallback().blocks_commits() || (is_sync_enabled && !record.is_disk_log_complete());
+  co_await condition_.wait_until([&] { return disk_log_.get_durable_offset() >= end_offset; });
+  if (is_commit_blocked_) {
+    record_probe("disk_log.inherited_records_logged");
+    update_record([&](proto::MailboxRecord& changed) {
+      changed.clear_fallback();
+      changed.set_is_disk_log_complete(is_sync_enabled);
+    });
+    co_await mailbox_.wait_until_durable();
+    is_commit_blocked_ = false;
+    advance_commit();
+  }
+  has_unlogged_records_ = false;
+  condition_.notify_all();
+}
+
 Task<> Replicator::run_mirror_states() {
   while (true) {
     if (!mirror_) co_await resynchronize_mirror();
@@ -150,13 +174,17 @@ Task<> Replicator::resynchronize_mirror() {
   // After a restart, records that an earlier epoch acknowledged can still await their commit here.
   record_probe("resync.caught_up");
   is_mirror_required_ = true;
-  co_await condition_.wait_until([this] {
+  const bool is_sync_enabled = node_.get_settings().journal.sync;
+  co_await condition_.wait_until([&] {
     return !is_mirror_working() ||
-           mirror_->get_acknowledged_offset() >= mailbox_.get_record().committed().offset();
+           (mirror_->get_acknowledged_offset() >= mailbox_.get_record().committed().offset() &&
+            !(is_sync_enabled && has_unlogged_records_));
   });
   if (!is_mirror_working()) co_return;
-  update_record(
-      [](proto::MailboxRecord& record) { record.set_mirror_state(proto::MIRROR_STATE_IN_SYNC); });
+  update_record([](proto::MailboxRecord& record) {
+    record.set_mirror_state(proto::MIRROR_STATE_IN_SYNC);
+    record.clear_fallback();
+  });
   co_await mailbox_.wait_until_durable();
   if (!is_mirror_working()) co_return;
 
@@ -164,12 +192,16 @@ Task<> Replicator::resynchronize_mirror() {
   last_mirror_failure_.clear();
   node_.logger.make_event_logger("mirror").log_info("the mirror on {} is in sync",
                                                     node_.get_partner_name());
-  disk_log_.stop();
+  is_in_sync_durable_ = true;
+  inherited_records_task_ = {};
+  has_unlogged_records_ = is_commit_blocked_ = false;
+  if (!is_sync_enabled) disk_log_.stop();
   advance_commit();
 }
 
 Task<> Replicator::mark_mirror_stale() {
   record_probe("mirror.lost");
+  is_in_sync_durable_ = false;
   const Error failure = mirror_->get_failure().value_or(Error());
   // A resync that keeps failing for one reason is reported once.
   if (std::exchange(last_mirror_failure_, failure.message) != failure.message) {
@@ -183,8 +215,9 @@ Task<> Replicator::mark_mirror_stale() {
   if (!is_mutation_enabled("stale-mailbox-write")) {
     update_record([&](proto::MailboxRecord& record) {
       record.set_mirror_state(proto::MIRROR_STATE_STALE);
-      if (!was_logging)
-        *record.mutable_disk_log_start() = encode_position(get_committed_position());
+      if (was_logging) return;
+      *record.mutable_disk_log_start() = encode_position(get_committed_position());
+      record.clear_earlier_disk_log_starts();
     });
   }
   mailbox_.start_check(started_check_id_);
@@ -232,8 +265,10 @@ void Replicator::flush_records() {
 }
 
 uint64_t Replicator::get_commit_limit() const {
-  uint64_t limit =
-      disk_log_.is_running() ? disk_log_.get_durable_offset() : ring_.get_head().offset;
+  if (is_commit_blocked_) return get_committed_position().offset;
+  const bool is_log_required =
+      disk_log_.is_running() && !(is_in_sync_durable_ && is_mutation_enabled("disk-log-wait"));
+  uint64_t limit = is_log_required ? disk_log_.get_durable_offset() : ring_.get_head().offset;
   if (is_mirror_required_) {
     if (is_mutation_enabled("mirror-wait")) return limit;
     limit = std::min(limit, mirror_->get_acknowledged_offset());

@@ -30,7 +30,7 @@ class Replicator final : public Replication {
   Task<> commit_checkpoint(JournalPosition position, std::string store_root) override;
 
   // True if in_sync has a majority and the mirror is working.
-  [[nodiscard]] bool is_in_sync() const { return !disk_log_.is_running() && is_mirror_working(); }
+  [[nodiscard]] bool is_in_sync() const { return is_in_sync_durable_ && is_mirror_working(); }
   // Returns why the mirror is not in sync, or an empty string if it is.
   [[nodiscard]] std::string get_mirror_obstacle() const;
   // Treats the mirror connection as failed, if there is one.
@@ -39,6 +39,7 @@ class Replicator final : public Replication {
   void handle_shelf_change(size_t shelf_index) { disk_log_.handle_shelf_change(shelf_index); }
 
  private:
+  Task<> log_inherited_records();
   Task<> run_mirror_states();
   Task<> resynchronize_mirror();
   Task<> mark_mirror_stale();
@@ -62,6 +63,11 @@ class Replicator final : public Replication {
   DiskLogWriter disk_log_;
   std::unique_ptr<MirrorSender> mirror_;
   std::string last_mirror_failure_;
+  bool is_in_sync_durable_ = false;
+  // Some records that this epoch has adopted are not in the disk log yet.
+  bool has_unlogged_records_ = false;
+  // Until the mailbox says that they are, nothing is committed.
+  bool is_commit_blocked_ = false;
   // True whenever a shelf majority could show in_sync.
   bool is_mirror_required_ = false;
   // While the partner catches up: the committed offset when it accepted the connection.
@@ -73,6 +79,7 @@ class Replicator final : public Replication {
   std::unique_ptr<Timer> flush_timer_;
   PeriodicTimer tick_timer_;
   Condition condition_;
+  Task<> inherited_records_task_;
   Task<> task_;
 };
 

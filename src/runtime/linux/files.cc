@@ -6,9 +6,9 @@
 #include <sys/stat.h>
 
 #include <condition_variable>
-#include <filesystem>
 #include <thread>
 
+#include "base/directory_sync.h"
 #include "runtime/linux/errno_error.h"
 
 namespace pairstore {
@@ -23,14 +23,8 @@ FileDescriptor open_or_create(const std::string& path) {
 
 // Makes the size and the directory entry of a new or extended file durable.
 Status sync_metadata(const FileDescriptor& file, const std::string& path) {
-  std::error_code error;
-  const auto directory_path = std::filesystem::canonical(path, error).parent_path();
-  if (error) return make_errno_error("resolve", path, error.value());
-  const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!directory.is_open() || fsync(file.get()) != 0 || fsync(directory.get()) != 0) {
-    return make_errno_error("sync", path);
-  }
-  return {};
+  if (fsync(file.get()) != 0) return make_errno_error("sync", path);
+  return sync_parent_directories(path);
 }
 
 class FileMapping final : public MappedRegion {
@@ -106,12 +100,13 @@ Result<LockedFile> open_locked_file(const std::string& path, uint64_t size_if_cr
   }
   const off_t size = lseek(file.get(), 0, SEEK_END);
   if (size < 0) return make_errno_error("get the size of", path);
-  if (size > 0) return LockedFile{path, std::move(file), static_cast<uint64_t>(size)};
-  if (ftruncate(file.get(), static_cast<off_t>(size_if_created)) != 0) {
+  if (size == 0 && ftruncate(file.get(), static_cast<off_t>(size_if_created)) != 0) {
     return make_errno_error("set the size of", path);
   }
+  // The process that created an existing file may have crashed before this sync.
   if (auto status = sync_metadata(file, path); !status) return forward_error(status);
-  return LockedFile{path, std::move(file), size_if_created};
+  return LockedFile{path, std::move(file),
+                    size > 0 ? static_cast<uint64_t>(size) : size_if_created};
 }
 
 void fill_holes(const LockedFile& file) {

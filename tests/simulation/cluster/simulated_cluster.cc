@@ -30,7 +30,9 @@ ClusterConfig make_cluster_config(uint64_t capacity_bytes, size_t data_disks_per
        .capacity_bytes = capacity_bytes,
        .data_disks_per_shelf = data_disks_per_shelf,
        .data_disk_size_bytes = get_default_data_disk_size(capacity_bytes, data_disks_per_shelf)});
-  return {.secret = "secret of the simulated cluster", .pairs = {pair}};
+  ClusterConfig config{.secret = "secret of the simulated cluster", .pairs = {pair}};
+  config.settings.journal.sync = false;
+  return config;
 }
 
 SimulatedCluster::SimulatedCluster(ClusterOptions options)

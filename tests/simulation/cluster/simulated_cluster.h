@@ -14,7 +14,7 @@
 
 namespace pairstore::simulation {
 
-// Has the smallest journal, the default settings, and controller 0 as the home owner.
+// Has the smallest journal, the settings of `pairstore dev up`, and controller 0 as the home owner.
 ClusterConfig make_cluster_config(uint64_t capacity_bytes = 64 * kMiB,
                                   size_t data_disks_per_shelf = 2);
 
@@ -46,6 +46,8 @@ class SimulatedCluster {
   Task<Status> take_over_from_disk_log(size_t controller_index);
   Task<Status> accept_data_loss(size_t controller_index);
   void set_pair_link_cut(bool is_cut);
+  // Requires that no controller is running.
+  void set_journal_sync(bool is_enabled) { config_.settings.journal.sync = is_enabled; }
 
   // Returns the index of the controller that serves the highest epoch.
   [[nodiscard]] std::optional<size_t> find_owner() const;

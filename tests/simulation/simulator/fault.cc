@@ -5,7 +5,7 @@
 namespace pairstore::simulation {
 
 bool DamageBudget::try_damage_journal(size_t controller_index) {
-  if (fault_mode_ != FaultMode::kDisaster && journals_.contains(1 - controller_index)) {
+  if (!may_lose_both_journals_ && journals_.contains(1 - controller_index)) {
     return false;
   }
   journals_.insert(controller_index);

@@ -11,7 +11,9 @@ namespace pairstore::simulation {
 class DamageBudget {
  public:
   explicit DamageBudget(const Profile& profile)
-      : fault_mode_(profile.fault_mode), pool_(profile.get_pool()) {}
+      : may_lose_both_journals_(profile.fault_mode == FaultMode::kDisaster ||
+                                profile.is_journal_synced()),
+        pool_(profile.get_pool()) {}
 
   bool try_damage_journal(size_t controller_index);
   bool try_damage_shelf(size_t shelf_index);
@@ -26,7 +28,7 @@ class DamageBudget {
 
   bool try_damage_data_disks(DiskSet disks);
 
-  FaultMode fault_mode_;
+  bool may_lose_both_journals_;
   PoolConfig pool_;
   std::set<size_t> journals_;
   std::optional<size_t> shelf_index_;

@@ -28,9 +28,11 @@ std::vector<FaultType> draw_fault_types(Random& random, FaultMode mode) {
   // Every run has a fault that moves the pool.
   const std::string_view name =
       mode == FaultMode::kDisaster
-          ? random.choose_value({"power_off_controller", "wipe_journal", "power_off_site"})
+          ? random.choose_value(
+                {"power_off_controller", "wipe_journal", "power_off_site", "power_off_machines"})
           : random.choose_value({"kill_controller", "kill_controller", "freeze_controller",
-                                 "power_off_controller", "send_false_alert", "hand_over"});
+                                 "power_off_controller", "power_off_machines", "send_false_alert",
+                                 "hand_over"});
   types.push_back(*std::ranges::find(all_types, name, &FaultType::name));
   return types;
 }

@@ -14,7 +14,6 @@ class InvariantMonitor {
   InvariantMonitor& operator=(const InvariantMonitor&) = delete;
   ~InvariantMonitor();
 
-  [[nodiscard]] bool is_committed(Lsn lsn) const { return epochs_by_lsn_.contains(lsn); }
   // An accepted rollback reuses LSNs.
   void forget_committed_requests();
 

@@ -8,10 +8,12 @@ namespace pairstore::simulation {
 
 // The arguments of is_mutation_enabled() in src/. docs/simulator.md describes each.
 inline constexpr auto kMutations = std::to_array<Mutation>({
+    "disk-log-wait",
     "duplicate-table",
     "mailbox-write-back",
     "mirror-wait",
     "read-ownership-check",
+    "retained-journal-id",
     "shelf-epoch-check",
     "stale-mailbox-write",
 });

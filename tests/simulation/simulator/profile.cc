@@ -20,6 +20,7 @@ void randomize_timeouts(Random& random, Settings& settings) {
 void randomize_policies(Random& random, Settings& settings) {
   settings.takeover.on_stale_mirror =
       random.choose_value({StaleMirrorPolicy::kOffline, StaleMirrorPolicy::kRecover});
+  settings.journal.sync = random.draw_bool();
   settings.giveback.automatic = random.draw_bool(0.7);
   settings.giveback.stable_period = random.choose_value({100ms, 1000ms, 30000ms});
   settings.checkpoint.interval = random.choose_value({100ms, 1000ms, 1000ms, 10000ms});
@@ -46,9 +47,11 @@ std::string Profile::to_string() const {
   const PoolConfig& pool = get_pool();
   return fmt::format(
       "fault_mode={} round_count={} host_count={} capacity_bytes={} data_disks_per_shelf={} "
-      "recovers_stale_mirror={} peer_timeout={}s shelf_timeout={}s session_expiry={}s",
+      "journal_sync={} recovers_stale_mirror={} peer_timeout={}s shelf_timeout={}s "
+      "session_expiry={}s",
       kModeNames[std::to_underlying(fault_mode)], round_count, host_count, pool.capacity_bytes,
-      pool.data_disks_per_shelf, settings.takeover.on_stale_mirror == StaleMirrorPolicy::kRecover,
+      pool.data_disks_per_shelf, settings.journal.sync,
+      settings.takeover.on_stale_mirror == StaleMirrorPolicy::kRecover,
       to_seconds(settings.detection.peer_timeout), to_seconds(settings.detection.shelf_timeout),
       to_seconds(settings.session.expiry));
 }

@@ -30,6 +30,7 @@ struct Profile {
   bool may_expire_sessions = false;
 
   [[nodiscard]] const PoolConfig& get_pool() const { return cluster.config.pairs[0].pools[0]; }
+  [[nodiscard]] bool is_journal_synced() const { return cluster.config.settings.journal.sync; }
   [[nodiscard]] std::string to_string() const;
 };
 

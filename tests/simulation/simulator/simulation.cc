@@ -77,10 +77,10 @@ bool Simulation::wait_for_owner() {
       [this] { return context_.violation || context_.cluster.find_owner(); }, kOperatorDelay);
 }
 
-// With both journals intact, the pool must return without an operator.
+// With journal.sync, or with both journals intact, the pool must return without an operator.
 void Simulation::restore_service(const DamageBudget& damage) {
   const std::set<size_t>& damaged_journals = damage.get_damaged_journals();
-  if (damaged_journals.empty() || wait_for_owner()) return;
+  if (context_.profile.is_journal_synced() || damaged_journals.empty() || wait_for_owner()) return;
   for (size_t index = 0; index < kControllerCount; ++index) {
     const Status status = context_.world.run_task(context_.cluster.take_over_from_disk_log(index));
     if (status) {
@@ -91,27 +91,7 @@ void Simulation::restore_service(const DamageBudget& damage) {
   }
   if (wait_for_owner()) return;
   is_rollback_allowed_ = damaged_journals.size() == kControllerCount;
-  if (is_rollback_allowed_) {
-    accept_data_loss(context_.random.draw_below(kControllerCount));
-  } else if (is_uncommitted_record_required()) {
-    record_probe("simulator.gap_without_data_loss");
-    accept_data_loss(1 - *damaged_journals.begin());
-  }
-}
-
-// A resync replaces the journal ID that the record's fallback names. The loss of the owner's
-// journal before its first commit is then reported as a gap, but every acknowledged write must be
-// recovered.
-bool Simulation::is_uncommitted_record_required() {
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    const proto::MailboxRecord record = read_stored_record(context_.cluster.get_shelf(index));
-    if (record.fallback().has_journal_id() &&
-        record.fallback().journal_id() != record.partner_journal_id() &&
-        !monitor_.is_committed(record.committed().lsn())) {
-      return true;
-    }
-  }
-  return false;
+  if (is_rollback_allowed_) accept_data_loss(context_.random.draw_below(kControllerCount));
 }
 
 void Simulation::accept_data_loss(size_t controller_index) {

@@ -40,7 +40,6 @@ class Simulation {
   void apply_hardware_profile();
   bool wait_for_owner();
   void restore_service(const DamageBudget& damage);
-  bool is_uncommitted_record_required();
   void accept_data_loss(size_t controller_index);
   void wait_until_healthy();
   void scrub_disks();

@@ -60,6 +60,36 @@ Task<> power_off_site(Fault fault) {
   co_await shelf_outage;
 }
 
+Task<> start_after_delay(Task<> (*inject)(Fault), Fault fault, Duration delay) {
+  if (delay > Duration::zero())
+    co_await sleep_for(fault.context.cluster.get_operator_process(), delay);
+  co_await inject(fault);
+}
+
+// Every machine of a random set loses power within a few round trips, and returns at its own time.
+Task<> power_off_machines(Fault fault) {
+  Random& random = fault.context.random;
+  const double probability = random.choose_value({0.5, 0.8, 1.0});
+  const Duration max_delay =
+      random.draw_bool() ? Duration() : 4 * fault.context.profile.link.delay.max;
+  const Duration max_duration = 2 * fault.duration;
+  std::vector<Task<>> outages;
+  const auto start_outage = [&](Task<> (*power_off)(Fault)) {
+    if (!random.draw_bool(probability)) return;
+    fault.duration = random.draw_duration({.max = max_duration});
+    outages.push_back(
+        start_after_delay(power_off, fault, random.draw_duration({.max = max_delay})));
+  };
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    fault.controller_index = 1 - fault.controller_index;
+    start_outage(power_off_controller);
+  }
+  for (fault.shelf_index = 0; fault.shelf_index < kShelfCount; ++fault.shelf_index) {
+    start_outage(power_off_shelf);
+  }
+  for (const Task<>& outage : outages) co_await outage;
+}
+
 Task<> replace_shelf_files(Fault fault, StorageSnapshot snapshot) {
   fault.context.logger.log_info("replaces files of {}", fault.get_shelf().get_name());
   fault.get_shelf().kill();
@@ -204,6 +234,7 @@ std::vector<FaultType> list_storage_faults() {
           {"power_off_shelf", power_off_shelf},
           {"power_off_all_shelves", power_off_all_shelves, kMultiple},
           {"power_off_site", power_off_site, kMultiple},
+          {"power_off_machines", power_off_machines, kMultiple},
           {"wipe_shelf", wipe_shelf},
           {"roll_back_shelf", roll_back_shelf},
           {"wipe_mailbox_or_log_disk", wipe_mailbox_or_log_disk},

@@ -1,0 +1,159 @@
+// Scenarios with journal.sync, in which no operator helps and no acknowledged write may be lost.
+#include "unit/simulator/scenario.h"
+
+namespace pairstore::simulation {
+namespace {
+
+Profile make_synced_profile(uint64_t seed) {
+  Profile profile = make_profile(seed);
+  profile.cluster.config.settings.journal.sync = true;
+  return profile;
+}
+
+// The shelves return at once, and the controllers stay off with empty journals.
+void cut_all_power(Scenario& scenario) {
+  for (size_t index = 0; index < kControllerCount; ++index) scenario.erase_journal(index);
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    scenario.cluster.get_shelf(index).power_off();
+    scenario.cluster.get_shelf(index).power_on();
+  }
+}
+
+void expect_service_from(Scenario& scenario, size_t controller_index) {
+  scenario.cluster.get_controller(controller_index).power_on();
+  EXPECT_TRUE(scenario.cluster.poll_until(
+      [&] { return scenario.cluster.find_owner() == controller_index; }, 15s));
+}
+
+void expect_no_violation(const std::function<void(Scenario&, size_t)>& inject_faults) {
+  for (uint64_t seed = 0; seed < kVariantCount; ++seed) {
+    Scenario scenario(make_synced_profile(seed), kNoMutation);
+    inject_faults(scenario, /*controller_index=*/seed % kControllerCount);
+    EXPECT_EQ(scenario.finish_run().violation, std::nullopt) << "seed " << seed;
+  }
+}
+
+TEST(MutationTest, PowerLossLosesWritesWithoutTheDiskLogWait) {
+  const auto run_power_loss = [](Mutation mutation) {
+    Scenario scenario(make_synced_profile(0), mutation);
+    scenario.set_shelf_conditions(
+        {.write_failure_probability = 1, .failing_path_substring = "log"});
+    scenario.run_burst(20ms);
+    scenario.set_shelf_conditions({});
+    cut_all_power(scenario);
+    return scenario.finish_run().violation.value_or("");
+  };
+  EXPECT_EQ(run_power_loss(kNoMutation), "");
+  EXPECT_THAT(run_power_loss("disk-log-wait"),
+              testing::ContainsRegex(std::string(kLostWritePattern) + "|^liveness"));
+}
+
+TEST(PowerLossTest, EitherControllerAloneRecoversRepeatedly) {
+  expect_no_violation([](Scenario& scenario, size_t controller_index) {
+    for (size_t round = 0; round < 4; ++round) {
+      scenario.run_burst(5ms);
+      cut_all_power(scenario);
+      expect_service_from(scenario, (controller_index + (round / 2)) % kControllerCount);
+    }
+  });
+}
+
+class PowerLossAtProbeTest : public testing::TestWithParam<std::string_view> {};
+
+TEST_P(PowerLossAtProbeTest, DuringTakeoverAndResync) {
+  expect_no_violation([](Scenario& scenario, size_t controller_index) {
+    scenario.run_burst(5ms);
+    scenario.owner.kill();
+    scenario.world.schedule_event(200ms, [&] { scenario.owner.start(); });
+    scenario.run_until_probe(GetParam());
+    cut_all_power(scenario);
+    expect_service_from(scenario, controller_index);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, PowerLossAtProbeTest,
+                         testing::Values("takeover.reserved", "takeover.record_written",
+                                         "takeover.serving", "resync.started", "resync.caught_up",
+                                         "resync.finished", "checkpoint.written"));
+
+// Each epoch writes to other log disks, so no single disk has the whole chain.
+TEST(PowerLossTest, HandoversWithoutCheckpointKeepTheMirrorAndTheLog) {
+  for (size_t lost_shelf_index = 0; lost_shelf_index < kShelfCount; ++lost_shelf_index) {
+    Profile profile = make_synced_profile(lost_shelf_index);
+    Scenario scenario(profile, kNoMutation);
+    scenario.set_checkpoints_blocked(true);
+    for (size_t index = 0; index < 3; ++index) {
+      scenario.run_burst(100ms);
+      ASSERT_TRUE(scenario.world.run_task(scenario.cluster.hand_over(index % kControllerCount)));
+      scenario.world.run_for(300ms);
+    }
+    cut_all_power(scenario);
+    SimulatedShelf& shelf = scenario.cluster.get_shelf(lost_shelf_index);
+    shelf.power_off();
+    expect_service_from(scenario, 0);
+    shelf.power_on();
+    RunResult result = scenario.finish_run();
+    EXPECT_EQ(result.violation, std::nullopt);
+    EXPECT_EQ(result.probe_counts["takeover.keeps_mirror"], 3);
+    EXPECT_GE(result.probe_counts["recovery.adopted_earlier_disk_log"], 2);
+  }
+}
+
+TEST(PowerLossTest, AStaleMirrorNeedsNoOperator) {
+  expect_no_violation([](Scenario& scenario, size_t /*controller_index*/) {
+    scenario.set_checkpoints_blocked(true);
+    scenario.cluster.set_pair_link_cut(true);
+    scenario.run_until_probe("mirror.stale_is_durable");
+    scenario.run_burst(20ms);
+    cut_all_power(scenario);
+    expect_service_from(scenario, 1);
+  });
+}
+
+// The journals of a pool that ran without journal.sync hold records that the disk log lacks.
+TEST(PowerLossTest, FirstCommitAfterEnablingSyncCoversEarlierWrites) {
+  for (uint64_t seed = 0; seed < kVariantCount; ++seed) {
+    Scenario scenario(seed, kNoMutation);
+    scenario.set_checkpoints_blocked(true);
+    scenario.run_burst(500ms);
+    scenario.owner.kill();
+    scenario.partner.kill();
+    scenario.cluster.set_journal_sync(true);
+    scenario.damage = DamageBudget(make_synced_profile(seed));
+    scenario.owner.start();
+    scenario.run_until_probe("disk_log.inherited_records_logged");
+    scenario.run_burst(20ms);
+    cut_all_power(scenario);
+    expect_service_from(scenario, seed % kControllerCount);
+    EXPECT_EQ(scenario.finish_run().violation, std::nullopt) << "seed " << seed;
+  }
+}
+
+// The mailbox, and not the setting, says whether the disk log has every committed record.
+TEST(PowerLossTest, EnablingSyncAfterPowerLossHidesNoGap) {
+  Scenario scenario(0, kNoMutation);
+  scenario.damage = DamageBudget(make_synced_profile(0));
+  scenario.run_burst(20ms);
+  cut_all_power(scenario);
+  scenario.cluster.set_journal_sync(true);
+  scenario.owner.power_on();
+  scenario.partner.power_on();
+  scenario.world.run_for(10s);
+  EXPECT_EQ(scenario.cluster.find_owner(), std::nullopt);
+}
+
+TEST(PowerLossTest, DisablingSyncAfterPowerLossLosesNothing) {
+  expect_no_violation([](Scenario& scenario, size_t controller_index) {
+    scenario.run_burst(20ms);
+    cut_all_power(scenario);
+    scenario.cluster.set_journal_sync(false);
+    expect_service_from(scenario, controller_index);
+    EXPECT_FALSE(scenario.cluster.get_controller(controller_index)
+                     .get_status()
+                     .record()
+                     .is_disk_log_complete());
+  });
+}
+
+}  // namespace
+}  // namespace pairstore::simulation
