@@ -46,6 +46,14 @@ groups:
         annotations:
           summary: "Hosts write to {{ $labels.pool }} faster than its shelves store the data."
 
+      # The owner reports nothing about a silent partner. PairstoreTakeoverImpossible covers that.
+      - alert: PairstoreHostPathDown
+        expr: max by (job, pair, controller) (pairstore_pool_hosts_without_path) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A host has no path to {{ $labels.controller }}; see `pairstore host paths`."
+
       - alert: PairstoreWatchdogSilent
         expr: min by (job, pair, node) (pairstore_pool_partner_watchdog_up) == 0
         for: 1m

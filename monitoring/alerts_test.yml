@@ -276,3 +276,19 @@ tests:
           - exp_labels: {severity: warning, job: pairstore, instance: a}
             exp_annotations:
               summary: "Prometheus cannot scrape a."
+
+  - name: a host loses its path to one controller
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_hosts_without_path{controller="a", pool="p"}
+        values: 0x1 1 0x1 1x4
+      - series: pairstore_pool_hosts_without_path{controller="b", pool="p"}
+        values: 0x9
+    alert_rule_test:
+      - {alertname: PairstoreHostPathDown, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreHostPathDown
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, controller: a}
+            exp_annotations:
+              summary: "A host has no path to a; see `pairstore host paths`."

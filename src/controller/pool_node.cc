@@ -21,12 +21,14 @@ class Services {
         connection_limiter_(options.pool.get_settings().connections),
         events_(options.get_unix_time),
         load_(runtime, options.get_busy_time),
-        router_(runtime, options.pool,
+        targets_(options.targets),
+        router_(runtime, options.pool, *targets_,
                 {.on_reply =
                      [this](const RequestContext& context, bool is_error) {
                        load_.record_reply(context.request, context.arrival_time, is_error);
                      },
-                 .find_partner_status = [this] { return find_partner_status(); }}),
+                 .find_partner_status = [this] { return find_partner_status(); },
+                 .get_record = std::bind_front(&Coordinator::get_record, &coordinator_)}),
         hosts_(runtime, options.pool, router_),
         nvme_target_(runtime, options.pool, options.controller_index, router_),
         store_worker_(std::move(worker), options.pool),
@@ -124,6 +126,7 @@ class Services {
   ConnectionLimiter connection_limiter_;
   EventLog events_;
   LoadMeter load_;
+  std::shared_ptr<TargetDirectory> targets_;
   RequestRouter router_;
   HostService hosts_;
   nvme::Target nvme_target_;

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "config/cluster_config.h"
+#include "frontend/target_directory.h"
 #include "protocol/admin.pb.h"
 #include "runtime/runtime.h"
 
@@ -36,6 +37,8 @@ struct PoolNodeOptions {
   std::function<Duration()> get_unix_time = Duration::zero;
   // Makes the whole process restart shortly after the call.
   std::function<Status()> request_restart = [] { return Status(); };
+  // Shared by the pools of one controller.
+  std::shared_ptr<TargetDirectory> targets = std::make_shared<TargetDirectory>();
 };
 
 // Maps the pool's journal region and starts listening. link_network carries the pair link, and

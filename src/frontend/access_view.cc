@@ -16,6 +16,7 @@ AccessView build_access_view(const PoolState& state) {
     host.record = record;
     for (const Volume& volume : access.select_mapped_volumes(record.credential_id(), "")) {
       host.volumes[volume.id()] = {.name = volume.name(),
+                                   .uuid = Uuid::from_bytes(volume.uuid()).value_or(Uuid()),
                                    .size_bytes = volume.size_bytes(),
                                    .is_read_only = !access.check_mapping(
                                        record.credential_id(), volume.id(), /*is_write=*/true)};

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "base/uuid.h"
 #include "protocol/access.pb.h"
 
 namespace pairstore {
@@ -15,6 +16,7 @@ inline constexpr size_t kMaxMappedVolumeCount = 16384;
 // A volume as one host sees it.
 struct MappedVolume {
   std::string name;
+  Uuid uuid;
   uint64_t size_bytes = 0;
   bool is_read_only = false;
 

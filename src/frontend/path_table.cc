@@ -33,8 +33,9 @@ std::string find_host_name(const PoolState& state, CredentialId credential_id, C
 
 }  // namespace
 
-void PathTable::update_paths(std::vector<ProtocolPaths> local_paths,
-                             const proto::PeerStatus* partner, const PoolState* state) {
+std::vector<PathTable::ClientKey> PathTable::update_paths(std::vector<ProtocolPaths> local_paths,
+                                                          const proto::PeerStatus* partner,
+                                                          const PoolState* state) {
   const proto::PeerStatus& status = partner ? *partner : proto::PeerStatus::default_instance();
   const bool has_partner_failed =
       std::exchange(partner_incarnation_, status.incarnation()) != status.incarnation();
@@ -48,21 +49,24 @@ void PathTable::update_paths(std::vector<ProtocolPaths> local_paths,
     rebuild_clients(has_partner_failed);
     state_version_.reset();
   }
-  remove_departed_clients();
+  if (state != nullptr) update_host_names(*state);
+  return remove_departed_clients();
+}
 
-  if (state == nullptr || state_version_ == state->get_metadata_version()) return;
-  state_version_ = state->get_metadata_version();
+void PathTable::update_host_names(const PoolState& state) {
+  const uint64_t version = state.get_metadata_version();
+  if (std::exchange(state_version_, version) == version) return;
   for (auto& [key, client] : clients_) {
     const auto& [protocol, credential_id, client_id] = key;
-    client.host_name = find_host_name(*state, credential_id, client_id, client.volume_id);
+    client.host_name = find_host_name(state, credential_id, client_id, client.volume_id);
   }
 }
 
 void PathTable::record_disconnect(const ProtocolTraits& traits, const HostPath& path) {
-  const auto entry = clients_.find({traits.name, path.credential_id, path.client_id});
-  if (entry == clients_.end()) return;
-  entry->second.paths.is_direct = false;
-  entry->second.has_lost_path = false;
+  Client& client = add_client(traits, path);
+  client.paths.is_direct = false;
+  client.has_lost_path = false;
+  client.has_disconnected = true;
   local_paths_.clear();  // The host may have connected again by the next update.
 }
 
@@ -93,7 +97,7 @@ void PathTable::encode_local_paths() {
 void PathTable::add_local_paths() {
   for (const ProtocolPaths& protocol : local_paths_) {
     for (const HostPath& path : protocol.paths) {
-      Paths& paths = add_client(protocol.traits, path).paths;
+      ClientPaths& paths = add_client(protocol.traits, path).paths;
       (path.is_relayed ? paths.is_relayed : paths.is_direct) = true;
     }
   }
@@ -115,25 +119,31 @@ void PathTable::add_partner_paths() {
 }
 
 void PathTable::rebuild_clients(bool has_partner_failed) {
-  for (auto& [key, client] : clients_) client.previous_paths = std::exchange(client.paths, {});
+  for (auto& [key, client] : clients_)
+    client.previous_paths = std::exchange(client.paths, ClientPaths());
   add_local_paths();
   add_partner_paths();
   for (auto& [key, client] : clients_) {
-    const Paths& previous = client.previous_paths;
+    const ClientPaths& previous = client.previous_paths;
     if (client.paths == previous) continue;
+    if (client.paths.is_direct) client.has_disconnected = false;
     client.change_time = clock_.get_time();
     client.has_lost_path |= (previous.is_direct && !client.paths.is_direct) ||
                             (previous.reaches_partner && has_partner_failed);
   }
 }
 
-void PathTable::remove_departed_clients() {
+std::vector<PathTable::ClientKey> PathTable::remove_departed_clients() {
   const TimePoint now = clock_.get_time();
-  absl::erase_if(clients_, [now](const auto& entry) {
+  std::vector<ClientKey> disconnected_keys;
+  absl::erase_if(clients_, [&](const auto& entry) {
     const Client& client = entry.second;
-    return !client.paths.is_any_live() &&
-           (!client.has_lost_path || now - client.change_time >= client.traits.path_loss_timeout);
+    if (client.paths.is_any_live()) return false;
+    if (client.has_lost_path) return now - client.change_time >= client.traits.path_loss_timeout;
+    if (client.has_disconnected) disconnected_keys.push_back(entry.first);
+    return true;
   });
+  return disconnected_keys;
 }
 
 std::vector<std::string> PathTable::list_hosts_without_partner() const {
@@ -141,7 +151,7 @@ std::vector<std::string> PathTable::list_hosts_without_partner() const {
   std::set<std::string> names;
   for (const auto& [key, client] : clients_) {
     if (client.host_name.empty() || client.paths.reaches_partner) continue;
-    if (client.paths.is_any_live() || now - client.change_time < client.traits.reconnect_timeout) {
+    if (client.is_active(now)) {
       names.insert(client.host_name);
     }
   }
@@ -194,6 +204,7 @@ std::vector<proto::HostPathStatus> PathTable::describe_hosts() const {
         client.paths.reaches_partner ? proto::PATH_STATE_LIVE : proto::PATH_STATE_DOWN;
     host.set_host_name(client.host_name);
     host.set_protocol(std::string(client.traits.name));
+    if (client.is_active(clock_.get_time())) host.set_is_active(true);
     host.set_local_path(is_new ? local : std::min(local, host.local_path()));
     host.set_partner_path(is_new ? partner : std::min(partner, host.partner_path()));
   }

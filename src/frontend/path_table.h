@@ -18,16 +18,30 @@ struct ProtocolPaths {
   bool operator==(const ProtocolPaths& other) const { return paths == other.paths; }
 };
 
+// The working paths of one client.
+struct ClientPaths {
+  bool is_direct = false;
+  bool is_relayed = false;
+  bool reaches_partner = false;
+
+  [[nodiscard]] bool is_any_live() const { return is_direct || is_relayed || reaches_partner; }
+  bool operator==(const ClientPaths&) const = default;
+};
+
 // Which controllers each client of a pool reaches. Both controllers keep one, from their own paths
 // and the partner's heartbeats. Only clients that use a volume count as hosts, so managers and
 // commands do not.
 class PathTable {
  public:
+  using ClientKey = std::tuple<std::string_view /*protocol*/, CredentialId, ClientId>;
+
   explicit PathTable(const Clock& clock) : clock_(clock) {}
 
-  // partner is null if it is down or silent, and state if it may be out of date.
-  void update_paths(std::vector<ProtocolPaths> local_paths, const proto::PeerStatus* partner,
-                    const PoolState* state);
+  // partner is null if it is down or silent, and state if it may be out of date. Returns the
+  // clients that have disconnected from this controller on purpose, and have now left the partner
+  // too.
+  std::vector<ClientKey> update_paths(std::vector<ProtocolPaths> local_paths,
+                                      const proto::PeerStatus* partner, const PoolState* state);
   void record_disconnect(const ProtocolTraits& traits, const HostPath& path);
 
   // For PeerStatus.host_paths.
@@ -46,26 +60,20 @@ class PathTable {
   [[nodiscard]] std::vector<proto::HostPathStatus> describe_hosts() const;
 
  private:
-  using ClientKey = std::tuple<std::string_view /*protocol*/, CredentialId, ClientId>;
-
-  struct Paths {
-    bool is_direct = false;
-    bool is_relayed = false;
-    bool reaches_partner = false;
-
-    [[nodiscard]] bool is_any_live() const { return is_direct || is_relayed || reaches_partner; }
-    bool operator==(const Paths&) const = default;
-  };
-
   struct Client {
     ProtocolTraits traits;
     std::string host_name;  // Empty if the client is not a host.
     VolumeId volume_id = 0;
-    Paths paths;
-    Paths previous_paths;
-    bool has_lost_path = false;  // It has lost a path without disconnecting on purpose.
+    ClientPaths paths;
+    ClientPaths previous_paths;
+    bool has_lost_path = false;     // It has lost a path without disconnecting on purpose.
+    bool has_disconnected = false;  // From this controller, on purpose.
     TimePoint creation_time;
     TimePoint change_time;  // Of paths.
+
+    [[nodiscard]] bool is_active(TimePoint now) const {
+      return paths.is_any_live() || now - change_time < traits.reconnect_timeout;
+    }
   };
 
   Client& add_client(const ProtocolTraits& traits, const HostPath& path);
@@ -73,7 +81,8 @@ class PathTable {
   void add_local_paths();
   void add_partner_paths();
   void rebuild_clients(bool has_partner_failed);
-  void remove_departed_clients();
+  std::vector<ClientKey> remove_departed_clients();
+  void update_host_names(const PoolState& state);
 
   const Clock& clock_;
   absl::btree_map<ClientKey, Client> clients_;

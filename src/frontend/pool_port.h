@@ -58,6 +58,10 @@ class PoolPort {
   // this controller is the pool's owner or its in_sync partner.
   [[nodiscard]] virtual const std::shared_ptr<const AccessView>& get_access_view() = 0;
 
+  // Returns the UUID from which the target names of a pool of this pair are formed, once this
+  // controller has read that pool's mailbox.
+  [[nodiscard]] virtual std::optional<Uuid> find_target_uuid(size_t pool_index) const = 0;
+
   // The host has closed path on purpose, and will not try to restore it.
   virtual void report_disconnect(const FrontEnd& front_end, const HostPath& path) = 0;
 };

@@ -30,11 +30,12 @@ void PoolSession::fence_earlier_sessions() {
   });
 }
 
-void PoolSession::close() {
+void PoolSession::close(bool is_final) {
   channel_->cancel_requests();
   if (client_id_ == 0) return;
   proto::Command command;
   command.mutable_close_session()->set_keeps_claims(true);
+  command.mutable_close_session()->set_is_final(is_final);
   submit_message(HostOpcode::kCommand, command, [](ByteSpan /*reply*/) {});
 }
 

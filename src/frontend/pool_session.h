@@ -32,8 +32,9 @@ class PoolSession {
 
   void open();
   // Cancels the requests that the pool has not executed. The host keeps its writer claims,
-  // because it may still have the other path. Only destruction may follow.
-  void close();
+  // because it may still have the other path. See CloseSession.is_final. Only destruction may
+  // follow.
+  void close(bool is_final);
   void postpone_expiry();
 
   [[nodiscard]] bool can_submit() const { return is_ready_; }

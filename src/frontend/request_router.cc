@@ -64,7 +64,7 @@ class RequestRouter::Channel final : public RequestChannel {
     const HostRequest& request = context.request;
     --unanswered_count_;
     if (!context.is_exempt_from_flow_control) held_bytes_ -= FlowControl::get_held_bytes(request);
-    if (!result) audit_refusal(router_.pool_name_, principal_, request, result.error());
+    if (!result) audit_refusal(router_.pool_.get_pool().name, principal_, request, result.error());
     on_reply_(request, result, committed_lsn);
   }
 
@@ -84,13 +84,17 @@ class RequestRouter::Channel final : public RequestChannel {
   bool has_cancelled_ = false;
 };
 
-RequestRouter::RequestRouter(Clock& clock, const PoolLocator& pool, Callbacks callbacks)
+RequestRouter::RequestRouter(Clock& clock, const PoolLocator& pool, TargetDirectory& targets,
+                             Callbacks callbacks)
     : clock_(clock),
-      pool_name_(pool.get_pool().name),
+      pool_(pool),
+      targets_(targets),
       callbacks_(std::move(callbacks)),
       paths_(clock),
-      path_timer_(clock, pool.get_settings().detection.heartbeat_interval,
-                  [this] { update_paths(); }) {}
+      tick_timer_(clock, pool.get_settings().detection.heartbeat_interval, [this] {
+        publish_target_uuid();
+        update_paths();
+      }) {}
 
 void RequestRouter::update_paths() {
   std::vector<ProtocolPaths> local_paths;
@@ -98,7 +102,21 @@ void RequestRouter::update_paths() {
   for (const FrontEnd* front_end : front_ends_) {
     local_paths.push_back({front_end->get_traits(), front_end->list_paths()});
   }
-  paths_.update_paths(std::move(local_paths), callbacks_.find_partner_status(), state_);
+  const std::vector<PathTable::ClientKey> departed_clients =
+      paths_.update_paths(std::move(local_paths), callbacks_.find_partner_status(), state_);
+  for (const auto& [protocol, credential_id, client_id] : departed_clients) {
+    for (FrontEnd* front_end : front_ends_) {
+      if (front_end->get_traits().name == protocol) front_end->handle_host_departure(credential_id);
+    }
+  }
+}
+
+void RequestRouter::publish_target_uuid() {
+  if (is_target_uuid_stored_) return;
+  const proto::MailboxRecord& record = callbacks_.get_record();
+  if (record.epoch() == 0) return;
+  targets_.set_uuid(pool_.pool_index, get_target_uuid(pool_, record));
+  is_target_uuid_stored_ = !record.target_uuid().empty();
 }
 
 std::unique_ptr<RequestChannel> RequestRouter::open_channel(
@@ -116,12 +134,14 @@ const std::shared_ptr<const AccessView>& RequestRouter::get_access_view() {
 }
 
 void RequestRouter::set_pool_state(const PoolState* state) {
+  if (state != nullptr) publish_target_uuid();
   if (std::exchange(state_, state) != state) access_view_.reset();
 }
 
 void RequestRouter::start_serving(PoolServer& server,
                                   const proto::OwnerAnnouncement& announcement) {
   server_ = &server;
+  publish_target_uuid();
   for (FrontEnd* front_end : front_ends_) front_end->handle_serving_start(announcement);
 }
 

@@ -5,6 +5,7 @@
 #include "frontend/flow_control.h"
 #include "frontend/host_front_end.h"
 #include "frontend/pool_port.h"
+#include "frontend/target_directory.h"
 #include "runtime/periodic_timer.h"
 
 namespace pairstore {
@@ -17,9 +18,11 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
     Callback<const RequestContext&, bool /*is_error*/> on_reply;
     // Returns null if the partner is down or silent.
     std::function<const proto::PeerStatus*()> find_partner_status;
+    std::function<const proto::MailboxRecord&()> get_record;
   };
 
-  RequestRouter(Clock& clock, const PoolLocator& pool, Callbacks callbacks);
+  RequestRouter(Clock& clock, const PoolLocator& pool, TargetDirectory& targets,
+                Callbacks callbacks);
 
   void add_front_end(FrontEnd& front_end) { front_ends_.push_back(&front_end); }
   // Call before the pool is destroyed while it is served. It tells the front ends nothing.
@@ -34,6 +37,9 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   }
   [[nodiscard]] bool is_serving() const override { return server_ != nullptr; }
   [[nodiscard]] const std::shared_ptr<const AccessView>& get_access_view() override;
+  [[nodiscard]] std::optional<Uuid> find_target_uuid(size_t pool_index) const override {
+    return targets_.find_uuid(pool_index);
+  }
   void report_disconnect(const FrontEnd& front_end, const HostPath& path) override {
     paths_.record_disconnect(front_end.get_traits(), path);
   }
@@ -49,8 +55,12 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
  private:
   class Channel;
 
+  void publish_target_uuid();
+
   const Clock& clock_;
-  const std::string& pool_name_;
+  PoolLocator pool_;
+  TargetDirectory& targets_;
+  bool is_target_uuid_stored_ = false;
   Callbacks callbacks_;
   std::vector<FrontEnd*> front_ends_;
   absl::flat_hash_map<uint64_t, Channel*> channels_;  // By RequestContext::connection_id.
@@ -61,7 +71,7 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   std::shared_ptr<const AccessView> access_view_;
   uint64_t access_view_version_ = 0;
   PathTable paths_;
-  PeriodicTimer path_timer_;
+  PeriodicTimer tick_timer_;
 };
 
 }  // namespace pairstore

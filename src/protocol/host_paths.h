@@ -8,21 +8,24 @@
 
 namespace pairstore {
 
+// Quotes the first names, and counts the others.
+inline std::string format_host_names(std::span<const std::string> host_names) {
+  constexpr size_t kMaxNameCount = 32;
+  const auto listed_names = host_names.first(std::min(host_names.size(), kMaxNameCount));
+  const size_t unlisted_count = host_names.size() - listed_names.size();
+  return fmt::format("'{}'{}", fmt::join(listed_names, "', '"),
+                     unlisted_count == 0 ? "" : fmt::format(" and {} more", unlisted_count));
+}
+
 // Returns the retryable refusal of an operation that would leave hosts with only controller_name,
 // which they do not reach. is_every_host tells that no other host reaches it either.
 inline Error make_missing_path_error(std::span<const std::string> host_names,
                                      std::string_view controller_name, bool is_every_host = false) {
-  constexpr size_t kMaxNameCount = 32;
-  const auto listed_names = host_names.first(std::min(host_names.size(), kMaxNameCount));
-  const size_t unlisted_count = host_names.size() - listed_names.size();
-  const std::string names =
-      fmt::format("'{}'{}", fmt::join(listed_names, "', '"),
-                  unlisted_count == 0 ? "" : fmt::format(" and {} more", unlisted_count));
   return {.code = ErrorCode::kUnavailable,
           .message = fmt::format("{} {}: {}; see 'pairstore host paths'",
                                  is_every_host ? "none of the attached hosts reaches"
                                                : "some attached hosts do not reach",
-                                 controller_name, names)};
+                                 controller_name, format_host_names(host_names))};
 }
 
 }  // namespace pairstore

@@ -5,6 +5,7 @@
 #include "cli/output.h"
 #include "config/config_file.h"
 #include "config/private_file.h"
+#include "manager/admin/host_path_report.h"
 #include "protocol/principal.h"
 
 namespace pairstore {
@@ -103,6 +104,38 @@ Status list_hosts(const ApiCaller& api, const HostArguments& arguments) {
                         [](const Json& listing) { print_host_table(listing.at("hosts")); });
 }
 
+void print_path_table(const Json& hosts) {
+  Table table{{"HOST", "PROTOCOL", "POOL", "CONTROLLER", "ROLE", "PATH"}};
+  for (const Json& host : hosts) {
+    for (const Json& path : host["paths"]) {
+      table.push_back({host["name"], host["protocol"], host["pool"], path["controller"],
+                       path["owner"].get<bool>() ? "owner" : "partner", path["state"]});
+    }
+  }
+  print_table(table);
+}
+
+Task<Status> print_host_paths(std::shared_ptr<HostArguments> arguments, Runtime& runtime,
+                              const ClusterConfig& config) {
+  const auto views = co_await fetch_pool_views(runtime, config, kDefaultStatusTimeout);
+  Json report;
+  report["hosts"] = report["unknown_pools"] = Json::array();
+  for (const PoolView& view : views) {
+    for (const Json& host : describe_host_paths(view)) report["hosts"].push_back(host);
+    if (view.replies[0] || view.replies[1]) continue;
+    report["unknown_pools"].push_back(view.pool.get_pool().name);
+    print_notice(fmt::format("the hosts of {} are unknown: {}", view.pool.get_pool().name,
+                             view.replies[0].error().message));
+  }
+  if (report["unknown_pools"].size() == views.size()) {
+    co_return make_error(ErrorCode::kUnavailable, "no controller answers; see 'pairstore status'");
+  }
+  std::ranges::stable_sort(report["hosts"].get_ref<Json::array_t&>(), {},
+                           [](const Json& host) { return host["name"].get<std::string>(); });
+  arguments->is_json ? print_json(report) : print_path_table(report["hosts"]);
+  co_return Status();
+}
+
 }  // namespace
 
 void add_host_commands(Command& root) {
@@ -139,6 +172,10 @@ void add_host_commands(Command& root) {
                      "Accept that NQN without DH-HMAC-CHAP, although any machine can claim it");
   }
   list.add_json_flag(arguments->is_json);
+
+  Command paths = host.add_subcommand("paths", "Show which controllers each attached host reaches");
+  paths.add_json_flag(arguments->is_json);
+  paths.set_cluster_task(std::bind_front(print_host_paths, arguments));
 }
 
 }  // namespace pairstore

@@ -7,6 +7,7 @@
 #include "config/topology.h"
 #include "frontend/nvme/identifiers.h"
 #include "host/client/cluster_client.h"
+#include "manager/admin/pool_view.h"
 #include "protocol/volume_identity.h"
 #include "runtime/linux/socket.h"
 
@@ -27,13 +28,14 @@ std::vector<std::string> list_addresses(const PoolLocator& pool) {
   return addresses;
 }
 
-Status print_subsystems(const ClusterConfig& config, bool is_json) {
+Status print_subsystems(std::span<const PoolView> views, bool is_json) {
   Json subsystems = Json::array();
   Table table{{"POOL", "ADDRESSES", "NQN"}};
-  for (const PoolLocator& pool : list_pools(config)) {
+  for (const PoolView& view : views) {
+    const PoolLocator& pool = view.pool;
     const std::string& name = pool.get_pool().name;
     const std::vector<std::string> addresses = list_addresses(pool);
-    const std::string nqn = nvme::get_subsystem_nqn(pool);
+    const std::string nqn = nvme::get_subsystem_nqn(pool, view.record);
     if (addresses.empty()) continue;
     subsystems.push_back({{"pool", name}, {"addresses", addresses}, {"nqn", nqn}});
     table.push_back({name, fmt::format("{}", fmt::join(addresses, " ")), nqn});
@@ -46,6 +48,12 @@ Status print_subsystems(const ClusterConfig& config, bool is_json) {
   return {};
 }
 
+Task<Status> list_subsystems(std::shared_ptr<NvmeArguments> arguments, Runtime& runtime,
+                             const ClusterConfig& config) {
+  const auto views = co_await fetch_pool_views(runtime, config, kDefaultStatusTimeout);
+  co_return print_subsystems(views, arguments->is_json);
+}
+
 Task<Status> print_namespace(std::shared_ptr<NvmeArguments> arguments, Runtime& runtime,
                              const ClusterConfig& config) {
   ClusterClient client(runtime, config, {});
@@ -56,9 +64,10 @@ Task<Status> print_namespace(std::shared_ptr<NvmeArguments> arguments, Runtime& 
                                : format_volume_uuid(volume->identity);
   const std::string path = "/dev/disk/by-id/nvme-uuid." + uuid;
   if (arguments->is_json) {
+    const PoolView view = co_await fetch_pool_view(runtime, volume->pool, kDefaultStatusTimeout);
     print_json({{"path", path},
                 {"uuid", uuid},
-                {"nqn", nvme::get_subsystem_nqn(volume->pool)},
+                {"nqn", nvme::get_subsystem_nqn(volume->pool, view.record)},
                 {"nsid", volume->id}});
   } else {
     fmt::print("{}\n", path);
@@ -74,9 +83,7 @@ void add_nvme_commands(Command& root) {
 
   Command list = group.add_subcommand("list", "List each pool's addresses and subsystem NQN");
   list.add_json_flag(arguments->is_json);
-  list.set_cluster_action([arguments](const ClusterConfig& config) {
-    return print_subsystems(config, arguments->is_json);
-  });
+  list.set_cluster_task(std::bind_front(list_subsystems, arguments));
 
   Command device = group.add_subcommand("device", "Print a volume's device path on NVMe hosts");
   device.add_option("VOLUME", arguments->volume_name, "Volume name").set_required();

@@ -130,6 +130,7 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options,
     for (ControllerLoop& loop : loops) std::ignore = loop.shut_down();
   };
   uint64_t incarnation = 0;
+  const auto targets = std::make_shared<TargetDirectory>();
   Status started = process.start_services(loops.size(), [&](UringRuntime& runtime, size_t index) {
     while (incarnation == 0) incarnation = runtime.generate_random();
     return loops[index].start(
@@ -141,7 +142,8 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options,
          .core_count = std::thread::hardware_concurrency(),
          .get_busy_time = [&runtime] { return runtime.get_busy_time(); },
          .get_unix_time = [] { return std::chrono::system_clock::now().time_since_epoch(); },
-         .request_restart = [&] { return request_restart(cluster, is_restart_requested); }});
+         .request_restart = [&] { return request_restart(cluster, is_restart_requested); },
+         .targets = targets});
   });
   if (!started) return started;
 

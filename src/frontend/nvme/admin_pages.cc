@@ -59,26 +59,26 @@ void set_io_controller_fields(Page& page) {
   page.set_field<uint8_t>(1803, 1);                                                // MSDBD
 }
 
-Bytes encode_discovery_entry(const PoolLocator& pool, const Address& address, uint16_t port_id) {
+Bytes encode_discovery_entry(const std::string& nqn, const Address& address, uint16_t port_id) {
   Page entry(kDiscoveryRecordSize);
-  entry.set_field<uint8_t>(0, 3);                                        // TRTYPE: TCP.
-  entry.set_field<uint8_t>(1, address.host.contains(':') ? 2 : 1);       // ADRFAM: IPv6 or IPv4.
-  entry.set_field<uint8_t>(2, 2);                                        // SUBTYPE: NVM subsystem.
-  entry.set_field<uint16_t>(4, port_id);                                 // PORTID
-  entry.set_field<uint16_t>(6, kAnyControllerId);                        // CNTLID
-  entry.set_field<uint16_t>(8, kMaxQueueSize);                           // ASQSZ
-  entry.set_text(32, 32, std::to_string(address.port), ' ');             // TRSVCID
-  entry.set_text(256, sizeof(NqnField), get_subsystem_nqn(pool), '\0');  // SUBNQN
-  entry.set_text(512, 256, address.host, ' ');                           // TRADDR
+  entry.set_field<uint8_t>(0, 3);                                   // TRTYPE: TCP.
+  entry.set_field<uint8_t>(1, address.host.contains(':') ? 2 : 1);  // ADRFAM: IPv6 or IPv4.
+  entry.set_field<uint8_t>(2, 2);                                   // SUBTYPE: NVM subsystem.
+  entry.set_field<uint16_t>(4, port_id);                            // PORTID
+  entry.set_field<uint16_t>(6, kAnyControllerId);                   // CNTLID
+  entry.set_field<uint16_t>(8, kMaxQueueSize);                      // ASQSZ
+  entry.set_text(32, 32, std::to_string(address.port), ' ');        // TRSVCID
+  entry.set_text(256, sizeof(NqnField), nqn, '\0');                 // SUBNQN
+  entry.set_text(512, 256, address.host, ' ');                      // TRADDR
   return entry.take_bytes();
 }
 
 }  // namespace
 
-Bytes encode_controller(const PoolLocator& pool, uint16_t controller_id, bool is_discovery) {
-  const std::string nqn = is_discovery ? std::string(kDiscoveryNqn) : get_subsystem_nqn(pool);
+Bytes encode_controller(const Subsystem& subsystem, uint16_t controller_id, bool is_discovery) {
+  const std::string nqn = is_discovery ? std::string(kDiscoveryNqn) : subsystem.get_nqn();
   Page page;
-  page.set_text(4, 20, format_uuid(get_namespace_uuid(pool, 0)), ' ');          // SN
+  page.set_text(4, 20, subsystem.get_uuid().to_text(), ' ');                    // SN
   page.set_text(24, 40, "pairstore", ' ');                                      // MN
   page.set_text(64, 8, "1", ' ');                                               // FR
   page.set_field<uint8_t>(77, std::countr_zero(kMaxTransferSize / kPageSize));  // MDTS
@@ -124,11 +124,11 @@ Bytes encode_namespace(const Namespace* volume) {
   return page.take_bytes();
 }
 
-Bytes encode_namespace_identifiers(const PoolLocator& pool, VolumeId volume_id) {
+Bytes encode_namespace_identifiers(const Namespace& volume) {
   Page page;
-  page.set_field<uint8_t>(0, 3);                                 // NIDT: UUID.
-  page.set_field<uint8_t>(1, sizeof(Uuid));                      // NIDL
-  page.set_field<Uuid>(4, get_namespace_uuid(pool, volume_id));  // NID
+  page.set_field<uint8_t>(0, 3);             // NIDT: UUID.
+  page.set_field<uint8_t>(1, sizeof(Uuid));  // NIDL
+  page.set_field<Uuid>(4, volume.uuid);      // NID
   return page.take_bytes();
 }
 
@@ -158,17 +158,24 @@ Bytes encode_ana_log(const NamespaceMap& namespaces, bool is_optimized, uint64_t
   return page.take_bytes();
 }
 
-Bytes encode_discovery_log(PoolLocator pool) {
+Bytes encode_discovery_log(const Subsystem& subsystem) {
+  PoolLocator pool = subsystem.pool;
   const PairConfig& pair = pool.get_pair();
   Bytes entries;
+  uint16_t port_id = 0;
   uint16_t entry_count = 0;
   for (pool.pool_index = 0; pool.pool_index < pair.pools.size(); ++pool.pool_index) {
+    const std::optional<Uuid> uuid = subsystem.port.find_target_uuid(pool.pool_index);
     for (const Address& address : list_target_addresses(pool)) {
-      append_bytes(entries, encode_discovery_entry(pool, address, ++entry_count));
+      ++port_id;
+      if (!uuid) continue;
+      ++entry_count;
+      append_bytes(entries,
+                   encode_discovery_entry(format_subsystem_nqn(pool, *uuid), address, port_id));
     }
   }
   Page header(kDiscoveryRecordSize);
-  header.set_field<uint64_t>(0, 1);            // GENCTR
+  header.set_field<uint64_t>(0, entry_count);  // GENCTR: entries are only added.
   header.set_field<uint64_t>(8, entry_count);  // NUMREC
   Bytes log = header.take_bytes();
   append_bytes(log, entries);

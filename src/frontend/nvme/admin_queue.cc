@@ -104,8 +104,7 @@ Response AdminQueue::set_property(const Command& command) {
 Response AdminQueue::get_identify_page(const Command& command) {
   const auto type = static_cast<IdentifyType>(command.dword10);
   if (type == IdentifyType::kController) {
-    return {.data =
-                encode_controller(subsystem_.pool, options_.controller_id, options_.is_discovery)};
+    return {.data = encode_controller(subsystem_, options_.controller_id, options_.is_discovery)};
   }
   if (options_.is_discovery) return {.status = StatusCode::kInvalidField};
   const VolumeId volume_id = command.namespace_id;
@@ -123,7 +122,7 @@ Response AdminQueue::get_identify_page(const Command& command) {
       return {.data = encode_active_namespaces(namespaces_, volume_id)};
     case IdentifyType::kNamespaceIdentifiers:
       if (volume == nullptr) return {.status = StatusCode::kInvalidNamespace};
-      return {.data = encode_namespace_identifiers(subsystem_.pool, volume_id)};
+      return {.data = encode_namespace_identifiers(*volume)};
     case IdentifyType::kCommandSetLimits:
       return {.data = encode_command_set_limits()};
     default:
@@ -150,7 +149,7 @@ std::optional<Bytes> AdminQueue::read_log(const Command& command) {
   if (options_.is_discovery != (page == LogPage::kDiscovery)) return std::nullopt;
   switch (page) {
     case LogPage::kDiscovery:
-      return encode_discovery_log(subsystem_.pool);
+      return encode_discovery_log(subsystem_);
     case LogPage::kAna:
       return encode_ana_log(
           (command.dword10 & kAnaGroupsOnlyFlag) != 0 ? NamespaceMap() : namespaces_,

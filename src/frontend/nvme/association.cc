@@ -19,6 +19,20 @@ struct Batch {
 
 }  // namespace
 
+std::unique_ptr<PoolSession> create_host_session(Subsystem& subsystem, const HostIdentity& host,
+                                                 Callback<> on_change,
+                                                 Callback<const Error&> on_failure) {
+  proto::OpenSession identity;
+  identity.set_instance_name(kInstanceName);
+  identity.set_incarnation(subsystem.runtime.generate_random());
+  return std::make_unique<PoolSession>(PoolSession::Options{.clock = subsystem.runtime,
+                                                            .port = subsystem.port,
+                                                            .principal = host.get_principal(),
+                                                            .identity = identity,
+                                                            .on_change = std::move(on_change),
+                                                            .on_failure = std::move(on_failure)});
+}
+
 Association::Association(Subsystem& subsystem, std::optional<HostIdentity> host, Queue& admin_queue,
                          const AdminQueue::Options& options)
     : subsystem_(subsystem),
@@ -88,16 +102,9 @@ void Association::handle_io_command(Queue& queue, const Command& command, ByteSp
 
 void Association::open_session() {
   if (session_ || !host_ || !subsystem_.port.is_serving()) return;
-  proto::OpenSession identity;
-  identity.set_instance_name(kInstanceName);
-  identity.set_incarnation(subsystem_.runtime.generate_random());
-  session_ = std::make_unique<PoolSession>(
-      PoolSession::Options{.clock = subsystem_.runtime,
-                           .port = subsystem_.port,
-                           .principal = host_->get_principal(),
-                           .identity = identity,
-                           .on_change = [this] { update_io_flow_control(); },
-                           .on_failure = [this](const Error& error) { close(error.message); }});
+  session_ = create_host_session(
+      subsystem_, *host_, [this] { update_io_flow_control(); },
+      [this](const Error& error) { close(error.message); });
   session_->open();
 }
 
@@ -155,7 +162,7 @@ void Association::close_io_queues() {
 
 void Association::release_unused_session() {
   if (!is_io_closed_ || !session_) return;
-  session_->close();
+  session_->close(/*is_final=*/false);
   session_.reset();
 }
 

@@ -19,6 +19,11 @@ struct Queue {
   InactivityTimer age;
 };
 
+// Requires that the controller serves the pool. See PoolSession::Options for the callbacks.
+std::unique_ptr<PoolSession> create_host_session(Subsystem& subsystem, const HostIdentity& host,
+                                                 Callback<> on_change,
+                                                 Callback<const Error&> on_failure);
+
 // A host's admin queue and I/O queues, which NVMe calls a controller.
 //
 // A host that abandons an association retries its writes elsewhere at once, while the originals can
@@ -51,6 +56,7 @@ class Association {
   void release_unused_session();
 
   [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] bool has_session() const { return session_ != nullptr; }
   [[nodiscard]] bool is_enabled() const { return admin_.is_enabled(); }
   [[nodiscard]] bool is_shut_down() const { return admin_.is_shut_down(); }
   // True if the host has I/O queues and has met its keep-alive timeout.

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "frontend/nvme/chap_crypto.h"
+#include <span>
 
 namespace pairstore::nvme {
 
@@ -15,27 +15,14 @@ std::vector<Address> list_target_addresses(const PoolLocator& pool) {
   return addresses;
 }
 
-std::string get_subsystem_nqn(const PoolLocator& pool) {
+std::string format_subsystem_nqn(const PoolLocator& pool, const Uuid& target_uuid) {
   // Pool names repeat across clusters, and a host merges the paths of subsystems with equal NQNs.
-  const Uuid uuid = get_namespace_uuid(pool, 0);
   return fmt::format("nqn.2027-01.invalid.pairstore:{}:{:02x}", pool.get_pool().name,
-                     fmt::join(std::span(uuid).first(6), ""));
+                     fmt::join(std::span(target_uuid.octets).first(6), ""));
 }
 
-Uuid get_namespace_uuid(const PoolLocator& pool, VolumeId volume_id) {
-  const std::string name = fmt::format("nvme uuid {} {}", pool.get_pool().name, volume_id);
-  const Digest digest = compute_hmac(view_as_bytes(pool.cluster->secret), {view_as_bytes(name)});
-  Uuid uuid{};
-  std::memcpy(uuid.data(), digest.data(), uuid.size());
-  uuid[6] = (uuid[6] & 0x0fU) | 0x80U;  // Version 8.
-  uuid[8] = (uuid[8] & 0x3fU) | 0x80U;  // Variant 2.
-  return uuid;
-}
-
-std::string format_uuid(const Uuid& uuid) {
-  std::string text = fmt::format("{:02x}", fmt::join(uuid, ""));
-  for (const size_t index : {8U, 13U, 18U, 23U}) text.insert(index, 1, '-');
-  return text;
+std::string get_subsystem_nqn(const PoolLocator& pool, const proto::MailboxRecord& record) {
+  return format_subsystem_nqn(pool, get_target_uuid(pool, record));
 }
 
 }  // namespace pairstore::nvme

@@ -1,18 +1,15 @@
-// The names under which hosts see pools and volumes. Both controllers derive the same ones.
+// The names under which hosts see pools.
 #pragma once
 
-#include "config/cluster_config.h"
+#include "frontend/target_directory.h"
 
 namespace pairstore::nvme {
 
 inline constexpr std::string_view kDiscoveryNqn = "nqn.2014-08.org.nvmexpress.discovery";
 
-using Uuid = std::array<uint8_t, 16>;
-
 std::vector<Address> list_target_addresses(const PoolLocator& pool);
-std::string get_subsystem_nqn(const PoolLocator& pool);
-// volume_id 0 gives the UUID of the subsystem.
-Uuid get_namespace_uuid(const PoolLocator& pool, VolumeId volume_id);
-std::string format_uuid(const Uuid& uuid);
+std::string format_subsystem_nqn(const PoolLocator& pool, const Uuid& target_uuid);
+// Without a record, returns the NQN that the pool gets if it is created now.
+std::string get_subsystem_nqn(const PoolLocator& pool, const proto::MailboxRecord& record = {});
 
 }  // namespace pairstore::nvme

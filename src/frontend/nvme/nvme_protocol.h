@@ -122,6 +122,8 @@ struct Command {
   [[nodiscard]] bool is_fabrics(FabricsType type) const {
     return opcode == Opcode::kFabrics && static_cast<FabricsType>(namespace_id) == type;
   }
+  // True for either half of a fused operation.
+  [[nodiscard]] bool is_fused() const { return (flags & 0b11U) != 0; }
   [[nodiscard]] bool has_host_data() const {
     const uint32_t code = opcode == Opcode::kFabrics ? namespace_id : static_cast<uint32_t>(opcode);
     return (code & 1U) != 0 && data_length > 0;

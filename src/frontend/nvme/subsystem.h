@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/logger.h"
-#include "config/cluster_config.h"
+#include "frontend/nvme/identifiers.h"
 #include "frontend/pool_port.h"
 #include "runtime/runtime.h"
 
@@ -17,6 +17,12 @@ struct Subsystem {
   uint64_t ana_change_count = 1;
   // Destroys the queues and associations that are closed.
   std::unique_ptr<Timer> cleanup_timer;
+
+  // Nil until this controller has read the pool's mailbox.
+  [[nodiscard]] Uuid get_uuid() const {
+    return port.find_target_uuid(pool.pool_index).value_or(Uuid());
+  }
+  [[nodiscard]] std::string get_nqn() const { return format_subsystem_nqn(pool, get_uuid()); }
 };
 
 }  // namespace pairstore::nvme

@@ -41,7 +41,6 @@ Target::Target(Runtime& runtime, const PoolLocator& pool, size_t controller_inde
                  .port = port,
                  .cleanup_timer = runtime.create_timer([this] { destroy_closed_connections(); })},
       controller_index_(controller_index),
-      nqn_(get_subsystem_nqn(pool)),
       tick_timer_(runtime, kTickInterval, [this] { handle_tick(); }) {}
 
 Status Target::listen() {
@@ -79,11 +78,37 @@ void Target::handle_serving_start(const proto::OwnerAnnouncement& /*announcement
 // After a handover, every journaled request has been answered, so the others had no effect and the
 // host can retry them. Otherwise their outcome is unknown, which no completion can express.
 void Target::handle_serving_stop(bool is_handover) {
+  departure_sessions_.clear();
   ++subsystem_.ana_change_count;
   for (auto& [id, association] : associations_) {
     if (!is_handover) association.close("this controller lost the pool");
     association.handle_ana_change();
   }
+}
+
+void Target::handle_host_departure(CredentialId credential_id) {
+  const auto& view = subsystem_.port.get_access_view();
+  if (!subsystem_.port.is_serving() || !view) return;
+  const auto host = std::ranges::find(view->hosts, credential_id, [](const HostView& other) {
+    return other.record.credential_id();
+  });
+  if (host == view->hosts.end()) return;
+  auto& session = departure_sessions_[credential_id] = create_host_session(
+      subsystem_, get_host_identity(*host), [] {}, [](const Error& /*error*/) {});
+  session->open();
+}
+
+void Target::close_departure_sessions() {
+  std::erase_if(departure_sessions_, [this](const auto& entry) {
+    const auto& [credential_id, session] = entry;
+    if (!session->can_submit()) return false;
+    const bool has_returned =
+        std::ranges::any_of(std::views::values(associations_), [&entry](const Association& other) {
+          return other.has_session() && other.get_host()->credential_id == entry.first;
+        });
+    session->close(/*is_final=*/!has_returned);
+    return true;
+  });
 }
 
 ProtocolTraits Target::get_traits() const { return kTraits; }
@@ -101,7 +126,10 @@ std::vector<HostPath> Target::list_paths() const {
 void Target::handle_command(Queue& queue, const Command& command, ByteSpan data) {
   update_view();  // So that a revocation applies to this command.
   if (queue.connection->is_closed()) return;
-  if (queue.is_attached && !is_authentication_command(command)) {
+  if (command.is_fused()) {
+    // No fused operation is supported. Alone, a write would run without its compare.
+    queue.connection->send_response(command.id, StatusCode::kInvalidField);
+  } else if (queue.is_attached && !is_authentication_command(command)) {
     pass_command(queue, command, data);
   } else {
     const Response response = execute_setup_command(queue, command, data);
@@ -182,7 +210,8 @@ Response Target::connect_queue(Queue& queue, const Command& command, ByteSpan da
   Response response{.result = queue.association->get_controller_id()};
   if (const auto& host = queue.association->get_host(); host && !host->allows_nqn_alone) {
     queue.authenticator = std::make_unique<Authenticator>(
-        subsystem_.runtime, derive_chap_secrets(*subsystem_.pool.cluster, *host), host->nqn, nqn_);
+        subsystem_.runtime, derive_chap_secrets(*subsystem_.pool.cluster, *host), host->nqn,
+        subsystem_.get_nqn());
     response.result |= kAuthenticationRequiredFlag;
   }
   return response;
@@ -193,9 +222,9 @@ std::expected<Association*, StatusCode> Target::create_association(Queue& queue,
                                                                    const ConnectData& request) {
   std::optional<HostIdentity> host;
   if (const std::string nqn = parse_nqn(request.subsystem_nqn); nqn != kDiscoveryNqn) {
-    if (nqn != nqn_) return std::unexpected(StatusCode::kInvalidConnectParameters);
     // After a final refusal, Linux deletes the path instead of connecting again.
     if (!subsystem_.view) return std::unexpected(StatusCode::kControllerBusy);
+    if (nqn != subsystem_.get_nqn()) return std::unexpected(StatusCode::kInvalidConnectParameters);
     const HostView* registered_host = find_host(*subsystem_.view, parse_nqn(request.host_nqn));
     if (registered_host == nullptr) {
       audit_refused_host(parse_nqn(request.host_nqn), "no registered host has this NQN");
@@ -211,7 +240,7 @@ std::expected<Association*, StatusCode> Target::create_association(Queue& queue,
 
 std::expected<Association*, StatusCode> Target::find_association(const ConnectData& request) {
   Association* association = find_controller(request.controller_id);
-  if (association != nullptr && parse_nqn(request.subsystem_nqn) == nqn_) {
+  if (association != nullptr && parse_nqn(request.subsystem_nqn) == subsystem_.get_nqn()) {
     const auto& host = association->get_host();
     if (host && host->nqn == parse_nqn(request.host_nqn)) return association;
   }
@@ -285,6 +314,7 @@ void Target::update_view() {
 }
 
 void Target::handle_tick() {
+  close_departure_sessions();
   update_view();
   for (auto& [id, association] : associations_) association.handle_tick(kTickInterval);
   for (auto& [id, queue] : queues_) {

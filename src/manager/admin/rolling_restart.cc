@@ -1,7 +1,7 @@
 #include "manager/admin/rolling_restart.h"
 
 #include "manager/admin/admin_client.h"
-#include "manager/admin/pool_view.h"
+#include "manager/admin/host_path_report.h"
 #include "protocol/feature_level.h"
 #include "runtime/condition.h"
 
@@ -20,10 +20,13 @@ class ControllerRestart {
     const PairConfig& pair = controller_.pair_pools.front().get_pair();
     const std::string& name = pair.controllers[controller_.controller_index].name;
     Status status = co_await wait_until_redundant(Duration::zero());
+    if (status) status = co_await wait_for_host_paths();
     if (status) {
       options_.report_progress("restarting " + name);
       status = find_first_error(co_await take_over_controller(runtime_, controller_, options_));
     }
+    // No handover has checked the hosts of a pool that the partner already owned.
+    if (status) status = co_await wait_for_host_paths();
     if (status) status = co_await request_restart();
     if (status) status = co_await wait_until_redundant(options_.timeout);
     if (status) {
@@ -62,6 +65,32 @@ class ControllerRestart {
       if (status || runtime_.get_time() >= deadline) co_return status;
       co_await sleep_for(runtime_, kRestartPollInterval);
     }
+  }
+
+  // Waits until every host reaches the partner, which is its only path during the restart.
+  Task<Status> wait_for_host_paths() {
+    const TimePoint deadline = runtime_.get_time() + std::min(kHostPathTimeout, options_.timeout);
+    std::string reported_message;
+    while (true) {
+      const Status status = co_await check_host_paths();
+      if (status || runtime_.get_time() >= deadline) co_return status;
+      if (std::exchange(reported_message, status.error().message) != status.error().message) {
+        options_.report_progress("waiting: " + reported_message);
+      }
+      co_await sleep_for(runtime_, kRestartPollInterval);
+    }
+  }
+
+  Task<Status> check_host_paths() {
+    const size_t partner_index = 1 - controller_.controller_index;
+    for (const PoolLocator& pool : controller_.pair_pools) {
+      const PoolView view = co_await fetch_pool_view(runtime_, pool, kDefaultStatusTimeout);
+      const Status status = check_paths_to_controller(view, partner_index);
+      if (status) continue;
+      co_return make_error(status.error().code, "{}: {}", pool.get_pool().name,
+                           status.error().message);
+    }
+    co_return Status();
   }
 
   Task<Status> check_redundancy() {

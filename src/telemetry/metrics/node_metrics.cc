@@ -64,6 +64,22 @@ void add_disk_metrics(const PoolLocator& pool, const proto::RedundancyStatus& re
                     redundancy.lost_row_count());
 }
 
+void add_host_path_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
+                           MetricSet& metrics) {
+  metrics.add_gauge("pool_hosts", "Attached hosts, counted once per protocol.",
+                    status.hosts_size());
+  for (const ControllerConfig& controller : pool.get_pair().controllers) {
+    const bool is_local = controller.name == status.record().current_owner();
+    if (!is_local && !status.is_link_up()) continue;
+    const auto has_no_path = [is_local](const proto::HostPathStatus& host) {
+      return (is_local ? host.local_path() : host.partner_path()) != proto::PATH_STATE_LIVE;
+    };
+    metrics.add_gauge(
+        "pool_hosts_without_path", "Attached hosts that do not reach the controller directly.",
+        std::ranges::count_if(status.hosts(), has_no_path), {{"controller", controller.name}});
+  }
+}
+
 void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
                        MetricSet& metrics) {
   const proto::MailboxRecord& record = status.record();
@@ -91,6 +107,7 @@ void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
   metrics.add_counter("pool_duplicate_requests_total", "Resent requests that were not reapplied.",
                       status.duplicate_request_count());
   add_disk_metrics(pool, status.redundancy(), metrics);
+  add_host_path_metrics(pool, status, metrics);
 }
 
 }  // namespace

@@ -3,9 +3,9 @@
 namespace pairstore::nvme {
 namespace {
 
-simulation::ClusterOptions make_cluster_options() {
+simulation::ClusterOptions make_cluster_options(bool is_giveback_automatic) {
   simulation::ClusterOptions options;
-  options.config.settings.giveback.automatic = false;
+  options.config.settings.giveback.automatic = is_giveback_automatic;
   for (ControllerConfig& controller : options.config.pairs[0].controllers) {
     controller.nvme_address = {.host = controller.name, .port = 4420};
   }
@@ -14,7 +14,8 @@ simulation::ClusterOptions make_cluster_options() {
 
 }  // namespace
 
-NvmeFixture::NvmeFixture() : cluster_(make_cluster_options()) {
+NvmeFixture::NvmeFixture(bool is_giveback_automatic)
+    : cluster_(make_cluster_options(is_giveback_automatic)) {
   EXPECT_TRUE(cluster_.wait_until_healthy());
   EXPECT_EQ(world_.run_task(simulation::create_volume(administrator_, "data", kVolumeSize)),
             kVolumeId);
