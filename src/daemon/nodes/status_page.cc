@@ -73,8 +73,10 @@ Result<std::unique_ptr<StatusPage>> StatusPage::publish(const std::string& node_
   // An old link could point to the new page before it is initialized, so remove the link first.
   const std::string link_path = get_link_path(node_directory);
   unlink(link_path.c_str());
-  FileDescriptor file(memfd_create(name->c_str(), MFD_CLOEXEC));
-  if (!file.is_open() || ftruncate(file.get(), sizeof(Layout)) != 0) {
+  FileDescriptor file(memfd_create(name->c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  // An unallocated page, or a truncation through the link, would raise SIGBUS in both processes.
+  if (!file.is_open() || fallocate(file.get(), 0, 0, sizeof(Layout)) != 0 ||
+      fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK) != 0) {
     return make_errno_error("create", "the status page");
   }
   auto page = map_page(file);

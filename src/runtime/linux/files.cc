@@ -10,6 +10,7 @@
 
 #include "base/directory_sync.h"
 #include "runtime/linux/errno_error.h"
+#include "runtime/linux/mapping_faults.h"
 
 namespace pairstore {
 namespace {
@@ -67,6 +68,7 @@ class FileMapping final : public MappedRegion {
 
   std::string path_;
   MutableByteSpan bytes_;
+  MappingFaultReporter fault_reporter_{path_, bytes_};
   std::mutex mutex_;
   std::condition_variable_any prefault_condition_;
   MutableByteSpan prefault_range_;
@@ -148,10 +150,8 @@ Result<std::unique_ptr<MappedRegion>> map_file_range(const std::string& path, ui
   const FileDescriptor file = open_or_create(path);
   if (!file.is_open()) return make_errno_error("open", path);
   const bool is_extended = std::cmp_less(lseek(file.get(), 0, SEEK_END), offset + length);
-  // A store into a hole raises SIGBUS if the file system is full.
-  if (fallocate(file.get(), 0, static_cast<off_t>(offset), static_cast<off_t>(length)) != 0) {
-    const int error_number = errno;
-    return make_errno_error(fmt::format("allocate {} bytes in", length), path, error_number);
+  if (auto status = allocate_mapped_range(file, path, offset, length); !status) {
+    return forward_error(status);
   }
   if (is_extended) {
     if (auto status = sync_metadata(file, path); !status) return forward_error(status);

@@ -37,6 +37,12 @@ TEST_F(StatusPageTest, ReportsExitWhileProcessStillRuns) {
   EXPECT_EQ(get_attach_result(directory_), ErrorCode::kNotFound);
 }
 
+TEST_F(StatusPageTest, CannotBeTruncatedThroughItsLink) {
+  const auto published = StatusPage::publish(directory_, 77, 1).value();
+  EXPECT_NE(truncate((directory_ + "/status").c_str(), 0), 0);
+  EXPECT_EQ(published->get_incarnation(), 77);
+}
+
 TEST_F(StatusPageTest, IsNotFoundBeforeFirstStart) {
   EXPECT_EQ(get_attach_result(directory_), ErrorCode::kNotFound);
 }
