@@ -90,6 +90,8 @@ class Services {
       partner.accept_heartbeat_connection(std::move(connection));
     } else if (service == Service::kMirror && is_link) {
       coordinator_.add_mirror_connection(std::move(connection));
+    } else if (service == Service::kJournalRead && is_link) {
+      coordinator_.get_journal_reads().add_connection(std::move(connection));
     } else {
       connection->close_with_error({.code = ErrorCode::kProtocolError,
                                     .message = fmt::format("this address does not offer service {}",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ha/handover_policy.h"
+#include "ha/mirror/journal_read_service.h"
 #include "ha/standby.h"
 #include "protocol/admin.pb.h"
 
@@ -33,6 +34,7 @@ class Coordinator {
   // The newest that this controller has seen. Its epoch is 0 if there is none.
   [[nodiscard]] const proto::MailboxRecord& get_record() const;
   void add_mirror_connection(std::unique_ptr<Connection> connection);
+  [[nodiscard]] JournalReadService& get_journal_reads() { return journal_reads_; }
 
   // Operator requests. See admin.proto.
   [[nodiscard]] proto::PoolStatus get_status() const;
@@ -63,6 +65,7 @@ class Coordinator {
 
   Logger logger_;
   Replica replica_;
+  JournalReadService journal_reads_{replica_.get_ring()};
   ShelfClients shelves_;
   PartnerMonitor partner_;
   NodeContext node_;

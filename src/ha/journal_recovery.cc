@@ -5,6 +5,7 @@
 
 #include "base/test_hooks.h"
 #include "ha/mailbox/mailbox_quorum.h"
+#include "ha/mirror/journal_read_service.h"
 #include "journal/position_encoding.h"
 #include "runtime/condition.h"
 
@@ -108,12 +109,14 @@ Status check_log_majority(const proto::MailboxRecord& record, const LogCopies& c
 Task<> copy_chain(Clock& clock, const JournalRing& source, JournalRing& ring) {
   ring.truncate_suffix(source.get_tail());
   const uint64_t end_offset = std::min(source.get_head().offset, ring.get_offset_limit());
-  for (uint64_t offset = source.get_tail().offset; offset < end_offset;) {
+  // Each step starts at the head, so no unverified part of a record waits in the ring.
+  for (uint64_t offset = ring.get_head().offset; offset < end_offset;
+       offset = ring.get_head().offset) {
     const ByteSpan bytes =
         source.get_contiguous_bytes(offset, std::min(end_offset, offset + kScanBytesPerYield));
     PAIRSTORE_CHECK(ring.store_bytes(offset, bytes));
-    offset += bytes.size();
-    extend_over_records(ring, offset);
+    extend_over_records(ring, offset + bytes.size());
+    if (ring.get_head().offset == offset) break;
     co_await yield_to_event_loop(clock);
   }
 }
@@ -141,14 +144,58 @@ Task<Status> merge_earlier_parts(Clock& clock, const Settings& settings, Journal
   co_return Status();
 }
 
+Task<> scan_from_head(Clock& clock, JournalRing& ring) {
+  for (uint64_t end_offset = ring.get_head().offset + kScanBytesPerYield;
+       extend_over_records(ring, end_offset); end_offset += kScanBytesPerYield) {
+    co_await yield_to_event_loop(clock);
+  }
+}
+
+// Returns false unless the partner has an intact successor of the ring's head.
+Task<bool> copy_next_record_from_partner(const NodeContext& node) {
+  JournalRing& ring = node.replica.get_ring();
+  const uint64_t offset = ring.get_head().offset;
+  const Result<Bytes> header_bytes = co_await read_partner_journal(
+      node.runtime, node.get_settings(), node.partner, offset, sizeof(RecordHeader));
+  if (!header_bytes) co_return false;
+  ByteSpan input = *header_bytes;
+  const RecordHeader header = consume_struct<RecordHeader>(input).value_or(RecordHeader());
+  if (header.lsn != ring.get_head().lsn + 1) co_return false;
+  const Result<Bytes> record =
+      co_await read_partner_journal(node.runtime, node.get_settings(), node.partner, offset,
+                                    get_record_size(header.get_payload_size()));
+  co_return record&& ring.try_append_copy(*record);
+}
+
 }  // namespace
 
 Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint) {
   ring.reset(checkpoint);
-  for (uint64_t end_offset = checkpoint.offset + kScanBytesPerYield;
-       extend_over_records(ring, end_offset); end_offset += kScanBytesPerYield) {
-    co_await yield_to_event_loop(clock);
+  return scan_from_head(clock, ring);
+}
+
+Task<Status> repair_scanned_journal(const NodeContext& node) {
+  if (is_mutation_enabled("journal-acknowledged-position")) co_return Status();
+  JournalRing& ring = node.replica.get_ring();
+  const JournalPosition acknowledged = node.replica.journal.get_acknowledged_position();
+  while (ring.get_head() < acknowledged) {
+    const Lsn damaged_lsn = ring.get_head().lsn + 1;
+    const bool is_repaired = co_await copy_next_record_from_partner(node);
+    if (!is_repaired) {
+      record_probe("recovery.journal_damaged");
+      co_return make_error(ErrorCode::kDataLoss,
+                           "the journal of {0} is damaged at LSN {1}, but it has acknowledged LSN "
+                           "{2}; start {3}, or if that journal is damaged too, run `pairstore "
+                           "takeover {3} --accept-data-loss`",
+                           node.get_name(), damaged_lsn, acknowledged.lsn, node.get_partner_name());
+    }
+    record_probe("recovery.record_repaired");
+    ++ring.get_damage_table().get_counters().repaired_range_count;
+    node.logger.log_warning("repaired journal record {} from the journal of {}", damaged_lsn,
+                            node.get_partner_name());
+    co_await scan_from_head(node.runtime, ring);
   }
+  co_return Status();
 }
 
 Task<Result<JournalPosition>> merge_disk_log(Clock& clock, const Settings& settings,

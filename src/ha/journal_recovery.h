@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/task.h"
+#include "ha/node_context.h"
 #include "journal/journal_ring.h"
 #include "protocol/mailbox.pb.h"
 #include "shelf/client/shelf_reservation.h"
@@ -10,6 +11,11 @@ namespace pairstore {
 
 // Resets ring to checkpoint, and extends it over the chain of records in its memory.
 Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint);
+
+// Extends the replica's scanned ring over damaged records, with their copies in the partner's
+// journal. Fails with kDataLoss if it still ends before a record that this journal has
+// acknowledged.
+Task<Status> repair_scanned_journal(const NodeContext& node);
 
 // Completes a scanned ring from the disk log, and returns a position such that the ring has every
 // committed record if it contains that position: record.committed(), or fallback if no copy of the

@@ -101,6 +101,13 @@ Task<Status> Ownership::open_store() {
 }
 
 void Ownership::start_serving(ReplySink& reply_sink) {
+  const auto discard_index = [this](const Error& cause) {
+    node_.replica.is_indexed = false;  // The next takeover's scan ends before the damaged record.
+    end_epoch(cause);
+  };
+  repairer_.emplace(node_, JournalRepairer::Owner{.reservation = mailbox_.get_reservation(),
+                                                  .on_loss = [this] { request_checkpoint(); },
+                                                  .on_failure = discard_index});
   replicator_ = std::make_unique<Replicator>(
       node_, mailbox_,
       Replicator::Callbacks{.on_progress = [this] { handle_replication_progress(); },

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ha/mirror/journal_repairer.h"
 #include "ha/mirror/replicator.h"
 #include "pool/pool_server.h"
 #include "store/worker/store_proxy.h"
@@ -43,6 +44,7 @@ class Ownership {
   [[nodiscard]] bool is_serving() const { return server_ != nullptr; }
   [[nodiscard]] bool is_in_sync() const { return replicator_ && replicator_->is_in_sync(); }
   [[nodiscard]] Epoch get_epoch() { return mailbox_.get_reservation().get_epoch(); }
+  [[nodiscard]] const Replicator& get_replicator() const { return *replicator_; }
   [[nodiscard]] Mailbox& get_mailbox() { return mailbox_; }
   [[nodiscard]] Store& get_store() const { return *store_; }
   [[nodiscard]] PoolServer& get_server() const { return *server_; }
@@ -63,6 +65,7 @@ class Ownership {
   std::unique_ptr<StoreProxy> store_;
   std::unique_ptr<Replicator> replicator_;
   std::unique_ptr<PoolServer> server_;
+  std::optional<JournalRepairer> repairer_;
 };
 
 }  // namespace pairstore

@@ -30,8 +30,8 @@ Standby::Standby(const NodeContext& node, Callback<> on_change)
       next_attempt_time_(node.runtime.get_time()) {}
 
 void Standby::add_mirror_connection(std::unique_ptr<Connection> connection) {
-  waiting_receiver_ = std::make_unique<MirrorReceiver>(
-      node_.runtime, node_.replica, std::move(connection), [this] { on_change_(); });
+  waiting_receiver_ =
+      std::make_unique<MirrorReceiver>(node_, std::move(connection), [this] { on_change_(); });
 }
 
 Task<> Standby::poll_mailbox() {
@@ -165,7 +165,9 @@ Task<Status> Standby::evaluate_readiness(const proto::MailboxRecord& record) {
     co_await scan_journal(node_.runtime, node_.replica.get_ring(), checkpoint);
     scanned_checkpoint_ = checkpoint;
   }
-  co_return record.is_disk_log_complete() ? Status() : check_journal_complete(node_, record);
+  const Status intact = co_await repair_scanned_journal(node_);
+  if (record.is_disk_log_complete()) co_return Status();
+  co_return intact ? check_journal_complete(node_, record) : intact;
 }
 
 std::optional<std::string> Standby::find_reason_as_owner() {

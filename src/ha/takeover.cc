@@ -121,9 +121,11 @@ Task<Result<proto::MailboxRecord>> reserve_epoch(const NodeContext& node, Owners
 // Since the takeover that set the fallback, every commit has gone to the disk log. Each earlier one
 // is in the disk log too, or else in the journals that the fallback names.
 std::optional<JournalPosition> find_usable_fallback(const NodeContext& node,
-                                                    const proto::MailboxRecord& record) {
+                                                    const proto::MailboxRecord& record,
+                                                    bool is_journal_intact) {
   const bool has_earlier_commits =
-      record.fallback().journal_ids().empty() || find_fallback_journal_id(node, record) != 0;
+      record.fallback().journal_ids().empty() ||
+      (is_journal_intact && find_fallback_journal_id(node, record) != 0);
   if (!record.has_fallback() || !has_earlier_commits) return std::nullopt;
   return decode_position(record.fallback().committed());
 }
@@ -136,9 +138,11 @@ Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
   const JournalPosition checkpoint = decode_position(adopted.checkpoint());
   const bool is_current = has_current_journal_id(node, adopted);
   replica.is_indexed = replica.is_indexed && is_current && replica.get_ring().contains(checkpoint);
-  if (!replica.is_indexed) co_await scan_journal(node.runtime, replica.get_ring(), checkpoint);
-  const Status local_status = check_journal_complete(node, adopted);
-  if (replica.is_indexed) co_return local_status;
+  if (replica.is_indexed) co_return check_journal_complete(node, adopted);
+
+  co_await scan_journal(node.runtime, replica.get_ring(), checkpoint);
+  const Status intact = co_await repair_scanned_journal(node);
+  const Status local_status = intact ? check_journal_complete(node, adopted) : intact;
   if (is_in_sync(adopted)) {
     if (is_current && local_status) co_return Status();
     if (!adopted.is_disk_log_complete()) {
@@ -154,10 +158,10 @@ Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
   record_probe("takeover.reads_disk_log");
   const Result<JournalPosition> required = co_await merge_disk_log(
       node.runtime, node.get_settings(), replica.get_ring(), mailbox.get_reservation(), adopted,
-      find_usable_fallback(node, adopted));
+      find_usable_fallback(node, adopted, intact.has_value()));
   if (required && replica.get_ring().contains(*required)) co_return Status();
   // The owner's own journal stands in for log disks that have been replaced.
-  const bool is_log_redundant = is_current && !is_in_sync(adopted);
+  const bool is_log_redundant = is_current && intact && !is_in_sync(adopted);
   if (!required && !(is_log_redundant && required.error().code == ErrorCode::kDataLoss)) {
     co_return forward_error(required);
   }
@@ -170,7 +174,8 @@ bool can_keep_mirror(const NodeContext& node, const proto::MailboxRecord& record
   return is_in_sync(record) && partner != nullptr && partner->can_take_pool() &&
          partner->is_journal_indexed() &&
          (partner->is_journal_committed() || !record.is_disk_log_complete()) &&
-         get_feature_level(*partner) >= get_required_mirror_level(get_feature_level(record)) &&
+         get_feature_level(record) >= kMinMirrorFeatureLevel &&
+         get_feature_level(*partner) >= get_feature_level(record) &&
          decode_position(partner->journal_head()) == node.replica.get_ring().get_head();
 }
 
@@ -220,12 +225,14 @@ Task<Status> replay_journal(const NodeContext& node, Store& store, JournalPositi
   RecordReplayer replayer(replica.state);
   if (Status status = replayer.load_checkpoint(*metadata); !status) co_return status;
   const JournalRing& ring = replica.get_ring();
-  for (uint64_t offset = checkpoint.offset; offset < ring.get_head().offset;) {
-    const Record record = ring.get_record(offset);
-    if (Status status = replayer.replay_record(record); !status) co_return status;
-    offset = record.end.offset;
-    if (record.header.lsn % kReplayedRecordsPerYield == 0)
-      co_await yield_to_event_loop(node.runtime);
+  for (Lsn lsn = checkpoint.lsn + 1; lsn <= ring.get_head().lsn; ++lsn) {
+    const std::optional<Record> record = ring.read_record(lsn);
+    if (!record) {
+      co_return make_error(ErrorCode::kUnavailable, "journal record {} was damaged after the scan",
+                           lsn);
+    }
+    if (Status status = replayer.replay_record(*record); !status) co_return status;
+    if (lsn % kReplayedRecordsPerYield == 0) co_await yield_to_event_loop(node.runtime);
   }
   co_return Status();
 }

@@ -5,26 +5,42 @@
 #include "base/crc32c.h"
 #include "base/error.h"
 #include "base/test_hooks.h"
+#include "journal/sector_checksum.h"
 
 namespace pairstore {
 namespace {
 
-uint32_t compute_record_crc(const Record& record) {
-  const uint32_t header_crc =
-      compute_crc32c(view_struct_bytes(record.header).subspan(sizeof(record.header.crc)));
-  if (record.header.type == RecordType::kPadding) return header_crc;
-  return compute_crc32c(record.payload, header_crc);
+// Returns the CRC of the part of the header that the record's CRC covers.
+uint32_t compute_prefix_crc(const RecordHeader& header) {
+  return compute_crc32c(view_struct_bytes(header).subspan(sizeof(header.crc)));
+}
+
+uint32_t compute_record_crc(const RecordHeader& header, ByteSpan payload) {
+  const uint32_t prefix_crc = compute_prefix_crc(header);
+  return header.type == RecordType::kPadding ? prefix_crc : compute_crc32c(payload, prefix_crc);
+}
+
+bool has_sectors(const RecordHeader& header) {
+  return header.type == RecordType::kWrite && header.length % kSectorSize == 0;
 }
 
 }  // namespace
 
+void JournalRing::reset(const JournalPosition& position) {
+  head_ = tail_ = position;
+  live_records_.clear();
+}
+
 void JournalRing::truncate_prefix(const JournalPosition& position) {
   PAIRSTORE_CHECK(contains(position));
+  live_records_.erase(live_records_.begin(),
+                      live_records_.begin() + static_cast<ptrdiff_t>(position.lsn - tail_.lsn));
   tail_ = position;
 }
 
 void JournalRing::truncate_suffix(const JournalPosition& position) {
   PAIRSTORE_CHECK(contains(position));
+  live_records_.resize(position.lsn - tail_.lsn);
   head_ = position;
 }
 
@@ -35,12 +51,9 @@ void JournalRing::erase_next_header() {
 
 bool JournalRing::contains(const JournalPosition& position) const {
   if (position == head_ || position == tail_) return true;
-  if (position.offset <= tail_.offset || position.offset >= head_.offset ||
-      position.offset % kRecordAlignment != 0) {
-    return false;
-  }
-  const RecordHeader successor = get_header(position.offset);
-  return successor.lsn == position.lsn + 1 && successor.previous_crc == position.crc;
+  if (position.lsn <= tail_.lsn || position.lsn >= head_.lsn) return false;
+  const LiveRecord& live = live_records_[position.lsn - tail_.lsn - 1];
+  return live.end_offset == position.offset && live.crc == position.crc;
 }
 
 uint64_t JournalRing::get_append_size(uint64_t payload_size) const {
@@ -97,21 +110,110 @@ std::expected<Record, ChainEnd> JournalRing::extend_chain(uint64_t end_offset) {
     return std::unexpected(ChainEnd::kIncomplete);
   }
   const RecordHeader header = get_header(head_.offset);
-  const uint64_t record_size = get_record_size(header.get_payload_size());
-  if (header.lsn != head_.lsn + 1 || header.previous_crc != head_.crc ||
-      header.epoch < head_.epoch || record_size > get_rest_of_lap(head_.offset).size() ||
-      record_size > get_free_bytes()) {
-    return std::unexpected(ChainEnd::kInvalid);
-  }
-  if (head_.offset + record_size > end_offset) return std::unexpected(ChainEnd::kIncomplete);
+  if (!can_follow_head(header)) return std::unexpected(ChainEnd::kInvalid);
   const Record record = make_record(head_.offset, header);
-  if (compute_record_crc(record) != header.crc) return std::unexpected(ChainEnd::kInvalid);
-  head_ = record.end;
+  if (record.end.offset > end_offset) return std::unexpected(ChainEnd::kIncomplete);
+  if (compute_and_store_crcs(record) != header.crc) return std::unexpected(ChainEnd::kInvalid);
+  add_live_record(record);
   return record;
 }
 
-Record JournalRing::get_record(uint64_t offset) const {
-  return make_record(offset, get_header(offset));
+bool JournalRing::try_append_copy(ByteSpan bytes) {
+  ByteSpan payload = bytes;
+  const auto header = consume_struct<RecordHeader>(payload);
+  return header && can_follow_head(*header) &&
+         bytes.size() == get_record_size(header->get_payload_size()) &&
+         compute_record_crc(*header, payload.first(header->get_payload_size())) == header->crc &&
+         store_bytes(head_.offset, bytes) && extend_chain(head_.offset + bytes.size());
+}
+
+std::optional<Record> JournalRing::read_record(Lsn lsn) const {
+  PAIRSTORE_CHECK(lsn > tail_.lsn && lsn <= head_.lsn);
+  const size_t index = lsn - tail_.lsn - 1;
+  const uint64_t offset = index == 0 ? tail_.offset : live_records_[index - 1].end_offset;
+  const RecordHeader header = get_header(offset);
+  if (compute_crc32c(view_struct_bytes(header)) != live_records_[index].header_crc) {
+    return std::nullopt;
+  }
+  const Record record = make_record(offset, header);
+  if (has_sectors(header) || compute_record_crc(header, record.payload) == header.crc)
+    return record;
+  return std::nullopt;
+}
+
+bool JournalRing::verify_records(uint64_t begin_offset, uint64_t end_offset) {
+  if (is_mutation_enabled("journal-verification")) return true;
+  auto live = std::ranges::upper_bound(live_records_, begin_offset, {}, &LiveRecord::end_offset);
+  uint64_t offset = live == live_records_.begin() ? tail_.offset : std::prev(live)->end_offset;
+  bool is_intact = true;
+  for (; live != live_records_.end() && offset < end_offset; offset = (live++)->end_offset) {
+    is_intact = verify_record(offset, *live) && is_intact;
+  }
+  return is_intact;
+}
+
+ChecksummedRange JournalRing::get_sector_range(uint64_t offset, size_t sector_count) const {
+  const std::span sector_crcs(&get_sector_crc(offset), sector_count);
+  uint32_t crc = sector_crcs.front();
+  for (const uint32_t sector_crc : sector_crcs.subspan(1)) crc = append_sector_crc(crc, sector_crc);
+  return {.offset = offset, .size = static_cast<uint32_t>(sector_count * kSectorSize), .crc = crc};
+}
+
+void JournalRing::restore_bytes(uint64_t offset, ByteSpan bytes) {
+  if (offset >= tail_.offset && offset < head_.offset) copy_into(get_rest_of_lap(offset), bytes);
+}
+
+bool JournalRing::can_follow_head(const RecordHeader& header) const {
+  const uint64_t record_size = get_record_size(header.get_payload_size());
+  return header.lsn == head_.lsn + 1 && header.previous_crc == head_.crc &&
+         header.epoch >= head_.epoch && record_size <= get_rest_of_lap(head_.offset).size() &&
+         record_size <= get_free_bytes();
+}
+
+uint32_t JournalRing::compute_and_store_crcs(const Record& record) {
+  if (!has_sectors(record.header)) return compute_record_crc(record.header, record.payload);
+  uint32_t crc = compute_prefix_crc(record.header);
+  uint32_t* sector_crc = &get_sector_crc(record.payload_offset);
+  for (ByteSpan rest = record.payload; !rest.empty(); rest = rest.subspan(kSectorSize)) {
+    *sector_crc = compute_crc32c(rest.first(kSectorSize));
+    crc = append_sector_crc(crc, *sector_crc++);
+  }
+  return crc;
+}
+
+void JournalRing::add_live_record(const Record& record) {
+  live_records_.push_back({.end_offset = record.end.offset,
+                           .crc = record.header.crc,
+                           .header_crc = compute_crc32c(view_struct_bytes(record.header))});
+  head_ = record.end;
+}
+
+bool JournalRing::verify_record(uint64_t offset, const LiveRecord& live) {
+  const RecordHeader header = get_header(offset);
+  const ChecksummedRange header_range{offset, sizeof(header), live.header_crc};
+  if (!header_range.is_content_correct(view_struct_bytes(header))) {
+    damage_table_.report_damage(header_range);
+    return false;
+  }
+  const Record record = make_record(offset, header);
+  if (compute_record_crc(header, record.payload) == live.crc) return true;
+  if (!has_sectors(header)) {
+    damage_table_.report_damage(
+        {record.payload_offset, header.length, live.crc, compute_prefix_crc(header)});
+    return false;
+  }
+  for (uint64_t start = record.payload_offset; start < live.end_offset; start += kSectorSize) {
+    const ChecksummedRange sector = get_sector_range(start);
+    if (!sector.is_content_correct(get_contiguous_bytes(start, sector.get_end_offset()))) {
+      damage_table_.report_damage(sector);
+    }
+  }
+  return false;
+}
+
+uint32_t& JournalRing::get_sector_crc(uint64_t offset) const {
+  auto* crcs = reinterpret_cast<uint32_t*>(sector_crcs_.get_bytes().data());
+  return crcs[offset % get_capacity() / kSectorSize];
 }
 
 RecordHeader JournalRing::get_header(uint64_t offset) const {
@@ -141,9 +243,9 @@ Record JournalRing::link_record(RecordHeader header) {
   header.lsn = head_.lsn + 1;
   header.previous_crc = static_cast<uint32_t>(head_.crc);
   Record record = make_record(head_.offset, header);
-  record.end.crc = record.header.crc = compute_record_crc(record);
+  record.end.crc = record.header.crc = compute_and_store_crcs(record);
   std::memcpy(get_rest_of_lap(head_.offset).data(), &record.header, sizeof(header));
-  head_ = record.end;
+  add_live_record(record);
   return record;
 }
 

@@ -2,6 +2,9 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <deque>
+
+#include "journal/damage_table.h"
 #include "journal/record.h"
 
 namespace pairstore {
@@ -18,10 +21,14 @@ enum class ChainEnd : uint8_t {
 //                    ^ head      limit ^      ^ tail
 //
 // The head stops at the start of the tail's block, because the disk log writes whole blocks.
+//
+// The memory can be damaged at any time. The ring keeps the boundaries and checksums of its live
+// records outside it, and whoever uses their bytes verifies them against those.
 class JournalRing {
  public:
   // The size of memory is a multiple of kBlockSize.
-  explicit JournalRing(MutableByteSpan memory) : memory_(memory) {}
+  explicit JournalRing(MutableByteSpan memory)
+      : memory_(memory), sector_crcs_(memory.size() / kSectorSize * sizeof(uint32_t)) {}
 
   [[nodiscard]] uint64_t get_capacity() const { return memory_.size(); }
   [[nodiscard]] const JournalPosition& get_head() const { return head_; }
@@ -34,7 +41,7 @@ class JournalRing {
   }
 
   // Empties the ring at position, without changing its memory.
-  void reset(const JournalPosition& position) { head_ = tail_ = position; }
+  void reset(const JournalPosition& position);
   // Frees the records up to position. Requires contains(position).
   void truncate_prefix(const JournalPosition& position);
   // Discards the records after position. Requires contains(position).
@@ -59,10 +66,34 @@ class JournalRing {
   // Validates the record at the head and makes it live. Bytes are present up to end_offset.
   std::expected<Record, ChainEnd> extend_chain(uint64_t end_offset);
 
-  // Requires that offset is the start of a live record.
-  [[nodiscard]] Record get_record(uint64_t offset) const;
+  // Stores bytes at the head and makes them live. Changes nothing unless they are the next record.
+  [[nodiscard]] bool try_append_copy(ByteSpan bytes);
+
+  // Returns a live record, or nullopt if it is damaged. Does not verify the sectors of a write.
+  [[nodiscard]] std::optional<Record> read_record(Lsn lsn) const;
+
+  // Returns true if every live record that overlaps the range is intact. Otherwise adds the damaged
+  // ranges to the damage table.
+  [[nodiscard]] bool verify_records(uint64_t begin_offset, uint64_t end_offset);
+  // Returns the checksum that consecutive sectors of a live write had when it became live.
+  [[nodiscard]] ChecksummedRange get_sector_range(uint64_t offset, size_t sector_count = 1) const;
+  // Overwrites a damaged range with its correct bytes, unless it has been freed.
+  void restore_bytes(uint64_t offset, ByteSpan bytes);
+  [[nodiscard]] DamageTable& get_damage_table() { return damage_table_; }
 
  private:
+  struct LiveRecord {
+    uint64_t end_offset;
+    uint32_t crc;
+    uint32_t header_crc;  // Of the whole header.
+  };
+
+  [[nodiscard]] bool can_follow_head(const RecordHeader& header) const;
+  // Also stores the checksum of each sector of a write.
+  uint32_t compute_and_store_crcs(const Record& record);
+  void add_live_record(const Record& record);
+  [[nodiscard]] bool verify_record(uint64_t offset, const LiveRecord& live);
+  [[nodiscard]] uint32_t& get_sector_crc(uint64_t offset) const;
   [[nodiscard]] MutableByteSpan get_rest_of_lap(uint64_t offset) const {
     return memory_.subspan(offset % get_capacity());
   }
@@ -74,6 +105,10 @@ class JournalRing {
   MutableByteSpan memory_;
   JournalPosition head_;
   JournalPosition tail_;
+  std::deque<LiveRecord> live_records_;  // The first has LSN tail_.lsn + 1.
+  // By offset % capacity / kSectorSize. Live sectors do not overlap, so no two share an element.
+  UninitializedBytes sector_crcs_;
+  DamageTable damage_table_;
 };
 
 }  // namespace pairstore

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "pool/sector_reader.h"
 
@@ -76,18 +77,43 @@ Task<> Checkpointer::checkpoint_oldest_generation() {
   co_await condition_.wait_until([this] { return !awaited_commit_offset_; });
 
   record_probe("checkpoint.started");
-  CheckpointBatch batch = generation.index.make_batch(state.get_ring());
-  batch.metadata = view_as_bytes(generation.metadata);
-  batch.priority = priority_.choose_priority(state.get_ring());
-  const Bytes assembled_blocks = co_await assemble_partial_blocks(batch);
-  const Result<std::string> root = co_await dependencies_.store.write_checkpoint(batch);
-  PAIRSTORE_CHECK(root);  // The store retries until it succeeds.
+  Result<std::string> root = co_await write_generation(generation, /*is_retry=*/false);
+  while (!root) {
+    // The store retries after any error but a block that does not match its checksum.
+    PAIRSTORE_CHECK(root.error().code == ErrorCode::kStaleRequest);
+    record_probe("checkpoint.meets_journal_damage");
+    root = co_await write_generation(generation, /*is_retry=*/true);
+  }
 
   record_probe("checkpoint.written");
   co_await dependencies_.replication.commit_checkpoint(end, *root);
   record_probe("checkpoint.committed");
   dependencies_.store.confirm_checkpoint();
   PAIRSTORE_CHECK(state.release_checkpoint(end));
+}
+
+Task<Result<std::string>> Checkpointer::write_generation(const Generation& generation,
+                                                         bool is_retry) {
+  const JournalRing& ring = dependencies_.state.get_ring();
+  CheckpointBatch batch = generation.index.make_batch(ring);
+  batch.metadata = view_as_bytes(generation.metadata);
+  batch.priority = priority_.choose_priority(ring);
+  if (is_retry) co_await clear_damaged_blocks(batch);
+  const Bytes assembled_blocks = co_await assemble_partial_blocks(batch);
+  if (is_mutation_enabled("journal-verification")) {
+    for (BlockWrite& write : batch.writes) write.checksum.reset();
+  }
+  co_return co_await dependencies_.store.write_checkpoint(batch);
+}
+
+Task<> Checkpointer::clear_damaged_blocks(CheckpointBatch& batch) {
+  size_t checked_count = 0;
+  for (BlockWrite& write : batch.writes) {
+    if (write.data != nullptr && compute_crc32c({write.data, kBlockSize}) != write.checksum) {
+      write.data = nullptr;
+    }
+    if (++checked_count % kBlocksPerYield == 0) co_await yield_to_event_loop(dependencies_.clock);
+  }
 }
 
 SectorMask Checkpointer::find_unwritten_sectors(const BlockWrite& write) const {
@@ -113,9 +139,11 @@ Task<Bytes> Checkpointer::assemble_partial_blocks(CheckpointBatch& batch) {
                   .offset = write.block_index * kBlockSize,
                   .length = kBlockSize,
                   .generation_count = 1,
-                  .blocks = block},
+                  .blocks = block,
+                  .lost_sectors = &write.lost_sectors},
                  [this, &write, block](const Status& status) {
                    write.data = block.data();
+                   write.checksum = compute_crc32c(block);
                    if (!status) write.inherited_sectors = find_unwritten_sectors(write);
                    --pending_read_count_;
                    condition_.notify_all();

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/test_hooks.h"
+
 namespace pairstore {
 namespace {
 
@@ -12,25 +14,31 @@ struct Resolution {
   VolumeId store_volume_id;  // Where the absent sectors are.
 };
 
-// The store reads of one request. Blocks that the journal has in part are read whole, so the
-// journal's sectors are set aside first: the ring may free them before the store answers.
-struct StoreReads {
+// The store reads and the journal repairs that one request awaits. Blocks that the journal has in
+// part are read whole, so the journal's sectors are set aside first: the ring may free them before
+// the store answers.
+struct PendingRead {
   struct SavedSector {
     std::byte* destination;
     std::array<std::byte, kSectorSize> data;
   };
 
-  void finish_read(const Status& read_status) {
+  void finish_part(const Status& read_status) {
     if (!read_status) status = read_status;
-    if (--pending_count > 0) return;
+    if (--part_count > 0) return;
     for (const SavedSector& sector : saved_sectors) {
       std::memcpy(sector.destination, sector.data.data(), kSectorSize);
     }
     on_complete(status);
   }
 
-  std::vector<SavedSector> saved_sectors;
-  size_t pending_count = 1;
+  void save_sector(std::byte* destination, ByteSpan data) {
+    saved_sectors.push_back({.destination = destination});
+    copy_into(saved_sectors.back().data, data);
+  }
+
+  std::vector<SavedSector> saved_sectors;  // A later one replaces an earlier one.
+  size_t part_count = 1;
   Status status;
   Callback<Status> on_complete;
 };
@@ -74,6 +82,48 @@ Resolution resolve_sectors(const PoolState& state, const SectorRead& read) {
   return resolution;
 }
 
+void await_repair(JournalRing& ring, const ChecksummedRange& sector, const SectorRead& read,
+                  std::byte* destination, const std::shared_ptr<PendingRead>& pending) {
+  record_probe("read.waits_for_journal_repair");
+  ++pending->part_count;
+  ring.get_damage_table().report_damage(sector, [=](const Result<ByteSpan>& repaired) {
+    const auto read_offset = static_cast<uint64_t>(destination - read.blocks.data());
+    if (repaired) {
+      pending->save_sector(destination, *repaired);
+      pending->finish_part({});
+    } else if (read.lost_sectors != nullptr) {
+      *read.lost_sectors |= 1U << (read_offset / kSectorSize);
+      pending->finish_part({});
+    } else {
+      pending->finish_part(make_error(repaired.error().code,
+                                      "cannot read offset {} of volume {}: {}",
+                                      align_down(read.offset, kBlockSize) + read_offset,
+                                      read.volume_id, repaired.error().message));
+    }
+  });
+}
+
+// Verifies the copy and not the ring, which could be damaged in between. Returns the journal
+// offset.
+uint64_t copy_from_journal(JournalRing& ring, SectorRef first_ref, const SectorRead& read,
+                           MutableByteSpan destination,
+                           const std::shared_ptr<PendingRead>& pending) {
+  const uint64_t offset = get_journal_offset(ring, first_ref);
+  copy_into(destination, {get_sector_data(ring, first_ref), destination.size()});
+  if (is_mutation_enabled("journal-verification") ||
+      ring.get_sector_range(offset, destination.size() / kSectorSize)
+          .is_content_correct(destination)) {
+    return offset;
+  }
+  for (size_t start = 0; start < destination.size(); start += kSectorSize) {
+    const ChecksummedRange sector = ring.get_sector_range(offset + start);
+    if (!sector.is_content_correct(destination.subspan(start, kSectorSize))) {
+      await_repair(ring, sector, read, &destination[start], pending);
+    }
+  }
+  return offset;
+}
+
 }  // namespace
 
 SectorMask get_absent_sectors(const BlockRefs& refs) {
@@ -88,33 +138,31 @@ uint64_t read_sectors(const PoolState& state, Store& store, const SectorRead& re
                       Callback<Status> on_complete) {
   const Resolution resolution = resolve_sectors(state, read);
   const auto& blocks = resolution.blocks;
-  const auto store_reads = std::make_shared<StoreReads>();
-  store_reads->on_complete = std::move(on_complete);
+  const auto pending = std::make_shared<PendingRead>();
+  pending->on_complete = std::move(on_complete);
 
   uint64_t required_offset = state.get_read_barrier_offset();
-  const auto copy_from_journal = [&](std::byte* destination, SectorRef ref, size_t size) {
-    copy_into({destination, size}, {get_sector_data(state.get_ring(), ref), size});
-    required_offset = std::max(required_offset, get_journal_offset(state.get_ring(), ref));
+  const auto copy_sectors = [&](SectorRef ref, MutableByteSpan destination) {
+    required_offset = std::max(
+        required_offset, copy_from_journal(state.get_ring(), ref, read, destination, pending));
   };
   std::byte* next_sector = read.blocks.data();
   for (const BlockRefs& refs : blocks) {
     if (is_contiguous(refs)) {
-      copy_from_journal(std::exchange(next_sector, next_sector + kBlockSize), refs[0], kBlockSize);
+      copy_sectors(refs[0], {std::exchange(next_sector, next_sector + kBlockSize), kBlockSize});
       continue;
     }
     const bool is_read_from_store = has_absent_sector(refs);
     for (const SectorRef ref : refs) {
-      std::byte* destination = std::exchange(next_sector, next_sector + kSectorSize);
+      const MutableByteSpan sector(std::exchange(next_sector, next_sector + kSectorSize),
+                                   kSectorSize);
       if (ref == kAbsentSector) continue;
-      if (is_read_from_store) {
-        store_reads->saved_sectors.push_back({.destination = destination});
-        destination = store_reads->saved_sectors.back().data.data();
-      }
       if (ref == kZeroSector) {
-        std::memset(destination, 0, kSectorSize);
+        std::memset(sector.data(), 0, kSectorSize);
       } else {
-        copy_from_journal(destination, ref, kSectorSize);
+        copy_sectors(ref, sector);
       }
+      if (is_read_from_store) pending->save_sector(sector.data(), sector);
     }
   }
 
@@ -122,16 +170,16 @@ uint64_t read_sectors(const PoolState& state, Store& store, const SectorRead& re
     size_t count = 0;
     while (first + count < blocks.size() && has_absent_sector(blocks[first + count])) ++count;
     if (count == 0) continue;
-    ++store_reads->pending_count;
+    ++pending->part_count;
     store.read_sectors({.volume_id = resolution.store_volume_id,
                         .first_block = (read.offset / kBlockSize) + first,
                         .block_count = count},
                        list_present_sectors(std::span(blocks).subspan(first, count)),
                        read.blocks.subspan(first * kBlockSize, count * kBlockSize),
-                       [store_reads](const Status& status) { store_reads->finish_read(status); });
+                       [pending](const Status& status) { pending->finish_part(status); });
     first += count;
   }
-  store_reads->finish_read({});
+  pending->finish_part({});
   return required_offset;
 }
 

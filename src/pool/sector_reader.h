@@ -12,12 +12,16 @@ struct SectorRead {
   size_t generation_count;
   // Holds every block that the range touches, and stays valid as long as on_complete exists.
   MutableByteSpan blocks;
+  // For a read of one block. If set, it receives the journal's sectors that have no intact copy,
+  // and those do not fail the read.
+  SectorMask* lost_sectors = nullptr;
 };
 
 SectorMask get_absent_sectors(const BlockRefs& refs);
 
 // Reads sectors from the journal where it has them, and otherwise from the store. on_complete may
 // run inside the call. Returns the journal offset that must be committed before the data is valid.
+// A damaged journal sector is awaited until it is repaired or known to be lost.
 // The journal's sectors are in read.blocks even if a read of the store fails.
 uint64_t read_sectors(const PoolState& state, Store& store, const SectorRead& read,
                       Callback<Status> on_complete);

@@ -5,7 +5,7 @@
 #include "fuzz/fuzz_target.h"
 #include "fuzz/seed_commands.h"
 #include "ha/journal_recovery.h"
-#include "pool/state/pool_state.h"
+#include "pool/state/record_replayer.h"
 
 namespace pairstore::fuzz {
 namespace {
@@ -34,10 +34,9 @@ void store_torn_record(JournalRing& ring, ByteSpan message) {
 
 void replay_and_checkpoint(PoolState& state) {
   const JournalRing& ring = state.get_ring();
-  for (uint64_t offset = kCheckpoint.offset; offset < ring.get_head().offset;) {
-    const Record record = ring.get_record(offset);
-    std::ignore = state.apply_record(record);
-    offset = record.end.offset;
+  RecordReplayer replayer(state);
+  for (Lsn lsn = kCheckpoint.lsn + 1; lsn <= ring.get_head().lsn; ++lsn) {
+    if (!replayer.replay_record(ring.read_record(lsn).value())) return;
   }
   for (const Generation& generation : state.get_generations()) {
     const CheckpointBatch batch = generation.index.make_batch(ring);

@@ -106,6 +106,11 @@ void DiskLogWriter::send_writes(size_t shelf_index) {
   while (offset < end_offset_ && log.writes.size() < kMaxWritesPerShelf) {
     const std::array payload{
         ring_.get_contiguous_bytes(offset, std::min(end_offset_, offset + kMaxDiskTransferSize))};
+    // The next retry_failed_writes() after the repair continues here.
+    if (!ring_.verify_records(std::max(offset, start_offset_), offset + payload[0].size())) {
+      record_probe("disk_log.meets_damage");
+      return;
+    }
     const ShelfRequest request{.offset = offset % ring_.get_capacity(),
                                .disk_index = kLogDiskIndex,
                                .opcode = ShelfOpcode::kWriteDurable};

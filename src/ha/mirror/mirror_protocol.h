@@ -22,4 +22,14 @@ struct MirrorAck {
 };
 static_assert(FixedLayout<MirrorAck> && sizeof(MirrorAck) == 16);
 
+// The body of kJournalReadRequest, on a Service::kJournalRead connection. The body of the
+// kJournalReadReply is the ring's memory at offset, up to size bytes or the end of the ring.
+struct JournalReadRequest {
+  uint64_t offset;
+  uint64_t size;
+};
+static_assert(FixedLayout<JournalReadRequest> && sizeof(JournalReadRequest) == 16);
+
+inline constexpr uint64_t kMaxJournalReadSize = kMiB;
+
 }  // namespace pairstore

@@ -5,30 +5,33 @@
 
 namespace pairstore {
 
-MirrorReceiver::MirrorReceiver(Clock& clock, Replica& replica,
-                               std::unique_ptr<Connection> connection, Callback<> on_change)
-    : clock_(clock),
-      replica_(replica),
-      replayer_(replica.state),
+MirrorReceiver::MirrorReceiver(const NodeContext& node, std::unique_ptr<Connection> connection,
+                               Callback<> on_change)
+    : node_(node),
+      replica_(node.replica),
+      replayer_(node.replica.state),
       connection_(std::move(connection)),
       on_change_(std::move(on_change)),
-      acknowledgement_timer_(clock.create_timer([this] { send_acknowledgement(); })) {
+      acknowledgement_timer_(node.runtime.create_timer([this] { send_acknowledgement(); })) {
   connection_->set_callbacks({
       .on_frame = [this](FrameType type, ByteSpan body) { handle_frame(type, body); },
       .on_close =
           [this](const Error& /*error*/) {
             is_closed_ = true;
+            repairer_.reset();
             on_change_();
           },
   });
 }
 
 Status MirrorReceiver::check_start(const proto::MailboxRecord& record) const {
-  if (get_feature_level(start_) > kSupportedFeatureLevel) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the mirror stream is at feature level {}, but the partner supports levels "
-                      "up to {}; upgrade it",
-                      get_feature_level(start_), kSupportedFeatureLevel);
+  const FeatureLevel level = get_feature_level(start_);
+  if (level < kMinMirrorFeatureLevel || level > kSupportedFeatureLevel) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the pool is at feature level {}, but {} mirrors levels {} to {}; upgrade the "
+        "controller with the older release",
+        level, node_.get_name(), kMinMirrorFeatureLevel, kSupportedFeatureLevel);
   }
   const auto expected_state =
       start_.is_continuation() ? proto::MIRROR_STATE_IN_SYNC : proto::MIRROR_STATE_RESYNCING;
@@ -66,6 +69,7 @@ Status MirrorReceiver::accept() {
     replica_.is_indexed = true;
     replica_.committed = start;
   }
+  repairer_.emplace(node_, std::nullopt);
   received_offset_ = start.offset;
   connection_->set_reading_paused(false);
   send_acknowledgement();
@@ -75,6 +79,7 @@ Status MirrorReceiver::accept() {
 void MirrorReceiver::refuse(const Error& error) {
   record_probe("mirror.refused");
   is_closed_ = true;
+  repairer_.reset();
   connection_->close_with_error(error);
 }
 
@@ -169,7 +174,7 @@ void MirrorReceiver::send_acknowledgement() {
   constexpr uint64_t kMaxPolledBatchSize = 128 * kKiB;
   if (received_offset_ - std::exchange(acknowledged_offset_, received_offset_) <
       kMaxPolledBatchSize) {
-    clock_.request_polling();
+    node_.runtime.request_polling();
   }
   replica_.journal.set_acknowledged_position(replica_.get_ring().get_head());
   const MirrorAck ack{.head_offset = replica_.get_ring().get_head().offset, .check_id = check_id_};

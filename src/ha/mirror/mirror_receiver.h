@@ -1,7 +1,7 @@
 #pragma once
 
+#include "ha/mirror/journal_repairer.h"
 #include "ha/mirror/mirror_protocol.h"
-#include "ha/replica.h"
 #include "pool/state/record_replayer.h"
 #include "protocol/connection.h"
 #include "protocol/pair.pb.h"
@@ -14,7 +14,7 @@ namespace pairstore {
 class MirrorReceiver {
  public:
   // on_change is called when the MirrorStart has arrived and when the connection closes.
-  MirrorReceiver(Clock& clock, Replica& replica, std::unique_ptr<Connection> connection,
+  MirrorReceiver(const NodeContext& node, std::unique_ptr<Connection> connection,
                  Callback<> on_change);
 
   [[nodiscard]] bool is_closed() const { return is_closed_; }
@@ -34,9 +34,10 @@ class MirrorReceiver {
   Status apply_received_records(const MirrorAppend& append);
   void send_acknowledgement();
 
-  Clock& clock_;
+  const NodeContext& node_;
   Replica& replica_;
   RecordReplayer replayer_;
+  std::optional<JournalRepairer> repairer_;  // While the connection is accepted and open.
   std::unique_ptr<Connection> connection_;
   Callback<> on_change_;
   std::unique_ptr<Timer> acknowledgement_timer_;

@@ -12,13 +12,14 @@ constexpr size_t kMaxQueuedBytes = 256 * kKiB;
 
 }  // namespace
 
-MirrorSender::MirrorSender(const JournalRing& ring, std::unique_ptr<Connection> connection,
+MirrorSender::MirrorSender(JournalRing& ring, std::unique_ptr<Connection> connection,
                            proto::MirrorStart start, ByteSpan checkpoint_metadata,
                            Callback<> on_change)
     : ring_(ring),
       connection_(std::move(connection)),
       on_change_(std::move(on_change)),
       start_offset_(start.start().offset()),
+      retained_end_offset_(ring.get_head().offset),
       sent_offset_(start_offset_),
       acknowledged_offset_(start_offset_) {
   connection_->set_callbacks({
@@ -66,8 +67,17 @@ void MirrorSender::send_backlog() {
   const uint64_t head_offset = ring_.get_head().offset;
   while (sent_offset_ < head_offset && connection_->get_queued_bytes() < kMaxQueuedBytes) {
     PAIRSTORE_CHECK(sent_offset_ >= ring_.get_tail().offset);
-    send_append(ring_.get_contiguous_bytes(sent_offset_,
-                                           std::min(head_offset, sent_offset_ + kMaxAppendSize)));
+    const ByteSpan bytes = ring_.get_contiguous_bytes(
+        sent_offset_, std::min(head_offset, sent_offset_ + kMaxAppendSize));
+    // The partner verifies every record, but only after it has overwritten its own copy.
+    if (sent_offset_ < retained_end_offset_ &&
+        !ring_.verify_records(sent_offset_, sent_offset_ + bytes.size())) {
+      record_probe("mirror.resync_meets_damage");
+      connection_->close_with_error(
+          {.code = ErrorCode::kCorruption, .message = "the owner's journal awaits a repair"});
+      return;
+    }
+    send_append(bytes);
   }
 }
 

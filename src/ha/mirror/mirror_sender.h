@@ -12,8 +12,8 @@ namespace pairstore {
 class MirrorSender {
  public:
   // on_change is called after each acknowledgement, and once on failure.
-  MirrorSender(const JournalRing& ring, std::unique_ptr<Connection> connection,
-               proto::MirrorStart start, ByteSpan checkpoint_metadata, Callback<> on_change);
+  MirrorSender(JournalRing& ring, std::unique_ptr<Connection> connection, proto::MirrorStart start,
+               ByteSpan checkpoint_metadata, Callback<> on_change);
 
   // Sends the records up to the ring's head, and the ownership check if check_id is new.
   void send_records(uint64_t check_id, const JournalPosition& committed);
@@ -32,12 +32,14 @@ class MirrorSender {
   void send_append(ByteSpan bytes);
   void handle_frame(FrameType type, ByteSpan body);
 
-  const JournalRing& ring_;
+  JournalRing& ring_;
   std::unique_ptr<Connection> connection_;
   Callback<> on_change_;
   std::optional<Error> failure_;
   bool is_accepted_ = false;
   uint64_t start_offset_;
+  // The partner may hold an intact copy of the records before this offset.
+  uint64_t retained_end_offset_;
   uint64_t sent_offset_;
   uint64_t acknowledged_offset_;
   uint64_t check_id_ = 0;

@@ -8,16 +8,15 @@ namespace {
 
 constexpr uint64_t kCatchUpAllowanceBytes = kMiB;
 
-void report_committed_requests(const NodeContext& node, uint64_t begin_offset,
-                               uint64_t end_offset) {
-  for (uint64_t offset = begin_offset; offset < end_offset;) {
-    const Record record = node.replica.get_ring().get_record(offset);
-    offset = record.end.offset;
+void report_committed_requests(const NodeContext& node, Lsn previous_lsn, Lsn last_lsn) {
+  for (Lsn lsn = previous_lsn + 1; lsn <= last_lsn; ++lsn) {
+    const std::optional<Record> record = node.replica.get_ring().read_record(lsn);
+    if (!record) continue;
     report_committed_request({.pool_name = node.pool.get_pool().name,
-                              .client_id = record.header.client_id,
-                              .sequence_number = record.header.sequence_number,
-                              .epoch = record.header.epoch,
-                              .lsn = record.header.lsn});
+                              .client_id = record->header.client_id,
+                              .sequence_number = record->header.sequence_number,
+                              .epoch = record->header.epoch,
+                              .lsn = record->header.lsn});
   }
 }
 
@@ -283,14 +282,16 @@ uint64_t Replicator::get_commit_limit() const {
 
 void Replicator::advance_commit() {
   JournalPosition& committed = node_.replica.committed;
-  const uint64_t previous_offset = committed.offset;
+  const Lsn previous_lsn = committed.lsn;
   const uint64_t limit = get_commit_limit();
   while (!flushed_positions_.empty() && flushed_positions_.front().offset <= limit) {
     committed = flushed_positions_.front();
     flushed_positions_.pop_front();
   }
-  node_.replica.journal.set_acknowledged_position(committed);
-  if (kHasTestHooks) report_committed_requests(node_, previous_offset, committed.offset);
+  // An earlier owner may have acknowledged every record up to the mailbox's position.
+  node_.replica.journal.set_acknowledged_position(
+      std::max(committed, decode_position(mailbox_.get_record().committed())));
+  if (kHasTestHooks) report_committed_requests(node_, previous_lsn, committed.lsn);
   callbacks_.on_progress();
 }
 

@@ -101,10 +101,11 @@ CheckpointBatch IndexGeneration::make_batch(const JournalRing& ring) const {
   }
   batch.writes.reserve(blocks_.size());
   for (const auto& [key, refs] : blocks_) {
-    batch.writes.push_back(
-        {.volume_id = key.first,
-         .block_index = key.second,
-         .data = is_contiguous(refs) ? get_sector_data(ring, refs[0]) : nullptr});
+    BlockWrite& write = batch.writes.emplace_back(
+        BlockWrite{.volume_id = key.first, .block_index = key.second, .data = nullptr});
+    if (!is_contiguous(refs)) continue;
+    write.data = get_sector_data(ring, refs[0]);
+    write.checksum = ring.get_sector_range(get_ring_offset(refs[0]), kSectorsPerBlock).crc;
   }
   return batch;
 }

@@ -38,6 +38,9 @@ class IndexGeneration {
   void add_zeroes(VolumeId volume_id, uint64_t first_sector, uint64_t sector_count);
 
   [[nodiscard]] bool has_data() const { return !blocks_.empty() || !zeroed_ranges_.empty(); }
+  [[nodiscard]] const std::vector<VolumeOperation>& get_volume_operations() const {
+    return volume_operations_;
+  }
   [[nodiscard]] bool may_free_space() const {
     return !volume_operations_.empty() || !zeroed_ranges_.empty();
   }
@@ -51,7 +54,8 @@ class IndexGeneration {
   // starts empty.
   [[nodiscard]] VolumeId get_source_volume(VolumeId volume_id) const;
 
-  // Blocks that are not one contiguous range of the ring get null data.
+  // Blocks that are not one contiguous range of the ring get null data. The others have the
+  // checksum that their data had when it was journaled.
   [[nodiscard]] CheckpointBatch make_batch(const JournalRing& ring) const;
 
  private:

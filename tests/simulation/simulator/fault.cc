@@ -5,10 +5,18 @@
 namespace pairstore::simulation {
 
 bool DamageBudget::try_damage_journal(size_t controller_index) {
+  if (flipped_journal_index_ == 1 - controller_index) return false;
   if (!may_lose_both_journals_ && journals_.contains(1 - controller_index)) {
     return false;
   }
   journals_.insert(controller_index);
+  return true;
+}
+
+bool DamageBudget::try_flip_journal_bits(size_t controller_index) {
+  const size_t other_index = 1 - controller_index;
+  if (journals_.contains(other_index) || flipped_journal_index_ == other_index) return false;
+  flipped_journal_index_ = controller_index;
   return true;
 }
 

@@ -16,6 +16,8 @@ class DamageBudget {
         pool_(profile.get_pool()) {}
 
   bool try_damage_journal(size_t controller_index);
+  // Flipped bits need the other journal as their source of repair, and allow no operator action.
+  bool try_flip_journal_bits(size_t controller_index);
   bool try_damage_shelf(size_t shelf_index);
   bool try_damage_data_disk(size_t shelf_index, size_t slot_index);
 
@@ -31,6 +33,7 @@ class DamageBudget {
   bool may_lose_both_journals_;
   PoolConfig pool_;
   std::set<size_t> journals_;
+  std::optional<size_t> flipped_journal_index_;
   std::optional<size_t> shelf_index_;
   DiskSet data_disks_;
 };
@@ -73,5 +76,10 @@ struct FaultType {
 std::vector<FaultType> list_process_faults();
 std::vector<FaultType> list_network_faults();
 std::vector<FaultType> list_storage_faults();
+std::vector<FaultType> list_journal_faults();
+
+// Does nothing if the controller has no journal file.
+void flip_journal_bit(SimulatedCluster& cluster, size_t controller_index, uint64_t journal_offset,
+                      size_t bit_index);
 
 }  // namespace pairstore::simulation

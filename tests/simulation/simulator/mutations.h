@@ -10,6 +10,9 @@ namespace pairstore::simulation {
 inline constexpr auto kMutations = std::to_array<Mutation>({
     "disk-log-wait",
     "duplicate-table",
+    "journal-acknowledged-position",
+    "journal-scrub",
+    "journal-verification",
     "mailbox-write-back",
     "mirror-wait",
     "read-ownership-check",

@@ -1,0 +1,165 @@
+#include "ha/mirror/journal_repairer.h"
+
+#include "base/test_hooks.h"
+#include "ha/mirror/journal_read_service.h"
+
+namespace pairstore {
+namespace {
+
+// Per detection.heartbeat_interval. It holds the event loop for about 0.1 ms.
+constexpr uint64_t kScrubBytesPerTick = kMiB;
+constexpr uint64_t kMaxRangeGroupSpan = 128 * kKiB;
+
+}  // namespace
+
+JournalRepairer::JournalRepairer(const NodeContext& node, std::optional<Owner> owner)
+    : node_(node),
+      ring_(node.replica.get_ring()),
+      damage_(ring_.get_damage_table()),
+      owner_(std::move(owner)),
+      logger_(node.logger.make_event_logger("mirror")),
+      inherited_end_offset_(ring_.get_head().offset),
+      condition_(node.runtime),
+      scrub_timer_(node.runtime, node.get_settings().detection.heartbeat_interval,
+                   [this] { scrub_next_records(); }) {
+  damage_.reset([this] { condition_.notify_all(); });
+  task_ = run_repairs();
+}
+
+JournalRepairer::~JournalRepairer() { damage_.reset(nullptr); }
+
+void JournalRepairer::scrub_next_records() {
+  lost_offsets_.erase(lost_offsets_.begin(), lost_offsets_.lower_bound(ring_.get_tail().offset));
+  if (is_mutation_enabled("journal-scrub")) return;
+  const uint64_t begin_offset = scrub_offset_ < ring_.get_head().offset
+                                    ? std::max(scrub_offset_, ring_.get_tail().offset)
+                                    : ring_.get_tail().offset;
+  const uint64_t end_offset = begin_offset + kScrubBytesPerTick;
+  std::ignore = ring_.verify_records(begin_offset, end_offset);
+  scrub_offset_ = end_offset < ring_.get_head().offset ? end_offset : 0;
+}
+
+Task<> JournalRepairer::run_repairs() {
+  while (true) {
+    co_await condition_.wait_until([this] { return damage_.get_range_count() > 0; });
+    for (uint64_t offset = 0;;) {
+      const RangeGroup group =
+          damage_.list_nearby_ranges(offset, kMaxRangeGroupSpan, ring_.get_capacity());
+      if (group.empty()) break;
+      co_await repair_group(group);
+      offset = group.back().get_end_offset();
+    }
+    if (damage_.get_range_count() == 0) {
+      has_logged_wait_ = false;
+    } else {
+      co_await sleep_for(node_.runtime, node_.get_settings().detection.heartbeat_interval);
+    }
+  }
+}
+
+Task<> JournalRepairer::repair_group(const RangeGroup& group) {
+  // A copy that lacks a record which is not committed yet can still receive it.
+  const uint64_t committed_offset = node_.replica.committed.offset;
+  std::vector<Task<bool>> reads;
+  reads.push_back(repair_from_partner(group));
+  for (size_t index = 0; owner_ && index < kShelfCount; ++index) {
+    reads.push_back(repair_from_log_disk(group, index));
+  }
+  bool has_read_all_copies = true;
+  for (const Task<bool>& read : reads) {
+    const bool is_read = co_await read;
+    has_read_all_copies = has_read_all_copies && is_read;
+  }
+  // The damage can also be transient, or limited to the copy that a reader made.
+  const uint64_t offset = group.front().offset;
+  restore_ranges(group, offset, ring_.get_contiguous_bytes(offset, group.back().get_end_offset()),
+                 "a second read");
+  for (const ChecksummedRange& range : group) {
+    if (!damage_.is_damaged(range.offset)) continue;
+    handle_failed_repair(range, range.offset < committed_offset, has_read_all_copies);
+  }
+}
+
+Task<bool> JournalRepairer::repair_from_partner(const RangeGroup& group) {
+  const uint64_t offset = group.front().offset;
+  const Result<Bytes> copy =
+      co_await read_partner_journal(node_.runtime, node_.get_settings(), node_.partner, offset,
+                                    group.back().get_end_offset() - offset);
+  if (copy) restore_ranges(group, offset, *copy, "the journal of " + node_.get_partner_name());
+  co_return copy.has_value();
+}
+
+Task<bool> JournalRepairer::repair_from_log_disk(const RangeGroup& group, size_t shelf_index) {
+  const uint64_t offset = align_down(group.front().offset, kBlockSize);
+  const uint64_t size = align_up(group.back().get_end_offset(), kBlockSize) - offset;
+  const ShelfRequest request{.offset = offset % ring_.get_capacity(),
+                             .length = static_cast<uint32_t>(size),
+                             .disk_index = kLogDiskIndex,
+                             .opcode = ShelfOpcode::kRead};
+  Completion<Result<ByteSpan>> completion;
+  owner_->reservation.send_request(shelf_index, request, {}, completion.make_callback());
+  const Result<ByteSpan> copy = co_await completion;
+  if (!copy || copy->size() != size) co_return false;
+  restore_ranges(group, offset, *copy, "the disk log on " + node_.shelves[shelf_index]->get_name());
+  co_return true;
+}
+
+void JournalRepairer::restore_ranges(const RangeGroup& group, uint64_t copy_offset, ByteSpan copy,
+                                     std::string_view source_name) {
+  size_t restored_count = 0;
+  for (const ChecksummedRange& range : group) {
+    if (!damage_.is_damaged(range.offset)) continue;
+    const Bytes bytes = copy_bytes(copy.subspan(range.offset - copy_offset, range.size));
+    if (!range.is_content_correct(bytes)) continue;
+    record_probe("journal.damage_repaired");
+    ring_.restore_bytes(range.offset, bytes);
+    ++restored_count;
+    damage_.resolve_damage(range.offset, ByteSpan(bytes));
+  }
+  if (restored_count == 0) return;
+  damage_.get_counters().repaired_range_count += restored_count;
+  logger_.log_warning(
+      "repaired {} damaged ranges near journal offset {} from {}; check the memory or device that "
+      "holds the journal",
+      restored_count, group.front().offset, source_name);
+}
+
+void JournalRepairer::handle_failed_repair(const ChecksummedRange& range, bool was_committed,
+                                           bool has_read_all_copies) {
+  if (!owner_ || range.offset < ring_.get_tail().offset) {
+    // The next scrub of a mirror tries again. A read of a freed sector finds it in the store.
+    damage_.resolve_damage(
+        range.offset,
+        make_error(ErrorCode::kUnavailable, "journal offset {} was damaged; retry", range.offset));
+    return;
+  }
+  const bool is_committed = range.offset < node_.replica.committed.offset;
+  if (!is_committed && (has_read_all_copies || range.offset >= inherited_end_offset_)) {
+    record_probe("journal.uncommitted_record_damaged");
+    owner_->on_failure({.code = ErrorCode::kUnavailable,
+                        .message = fmt::format("the journal is damaged at offset {}, in a record "
+                                               "that is not committed",
+                                               range.offset)});
+    return;
+  }
+  if (!was_committed || !has_read_all_copies) {
+    record_probe("journal.repair_waits");
+    if (has_read_all_copies || std::exchange(has_logged_wait_, true)) return;
+    logger_.log_error(
+        "the journal is damaged at offset {}, and no intact copy is reachable; start {} and every "
+        "shelf",
+        range.offset, node_.get_partner_name());
+    return;
+  }
+  const auto error =
+      make_error(ErrorCode::kIoError, "every copy of journal offset {} is damaged", range.offset);
+  if (lost_offsets_.insert(range.offset).second) {
+    record_probe("journal.range_lost");
+    ++damage_.get_counters().lost_range_count;
+    logger_.log_error("{}", error.error().message);
+    owner_->on_loss();
+  }
+  damage_.resolve_damage(range.offset, error);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,46 @@
+#include "journal/sector_checksum.h"
+
+#include <array>
+#include <bit>
+#include <climits>
+
+#include "base/types.h"
+
+namespace pairstore {
+namespace {
+
+constexpr uint32_t kReflectedPolynomial = 0x82F63B78;
+
+// Returns the CRC register after a sector of zeroes, which is linear in its previous value.
+constexpr uint32_t shift_by_sector(uint32_t crc) {
+  for (size_t bit = 0; bit < kSectorSize * CHAR_BIT; ++bit) {
+    crc = (crc >> 1U) ^ ((crc & 1U) * kReflectedPolynomial);
+  }
+  return crc;
+}
+
+// shift_by_sector() of each value of each byte of the register.
+constexpr auto kShiftTables = [] {
+  std::array<std::array<uint32_t, 256>, sizeof(uint32_t)> tables{};
+  for (size_t index = 0; index < tables.size(); ++index) {
+    for (uint32_t value = 1; value < tables[index].size(); ++value) {
+      const uint32_t top_bit = std::bit_floor(value);
+      tables[index][value] = value == top_bit
+                                 ? shift_by_sector(value << (index * CHAR_BIT))
+                                 : tables[index][top_bit] ^ tables[index][value ^ top_bit];
+    }
+  }
+  return tables;
+}();
+
+}  // namespace
+
+uint32_t append_sector_crc(uint32_t prefix_crc, uint32_t sector_crc) {
+  for (const auto& table : kShiftTables) {
+    sector_crc ^= table[prefix_crc % table.size()];
+    prefix_crc /= table.size();
+  }
+  return sector_crc;
+}
+
+}  // namespace pairstore

@@ -1,0 +1,11 @@
+#pragma once
+
+#include <cstdint>
+
+namespace pairstore {
+
+// Returns the CRC32C of a prefix followed by one sector, from the CRC32C of each, without reading
+// either. So one pass over a write yields the checksums of its sectors, its blocks and its record.
+uint32_t append_sector_crc(uint32_t prefix_crc, uint32_t sector_crc);
+
+}  // namespace pairstore
