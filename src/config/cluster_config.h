@@ -38,6 +38,8 @@ struct ShelfConfig {
 };
 
 inline constexpr size_t kMaxDataDisksPerShelf = 8;
+// A segment has as many parity columns as it has columns on one shelf: 2+1, 4+2 or 6+3.
+inline constexpr size_t kMaxColumnsPerShelf = 3;
 
 struct PoolConfig {
   std::string name;

@@ -68,6 +68,10 @@ uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_p
   return std::max(align_up(data_bytes / (kShelfMajority * data_disks_per_shelf), kMiB), 4 * kMiB);
 }
 
+size_t get_columns_per_shelf(const PoolConfig& pool) {
+  return std::min(pool.data_disks_per_shelf, kMaxColumnsPerShelf);
+}
+
 uint64_t get_target_data_disk_size(const PoolConfig& pool, size_t columns_per_shelf) {
   if (pool.capacity_bytes == 0) return pool.data_disk_size_bytes;
   const uint64_t full_width_size =

@@ -36,6 +36,9 @@ Address get_watchdog_metrics_address(const ControllerConfig& controller);
 // It is the default and the minimum of data_disk_size.
 uint64_t get_default_data_disk_size(uint64_t capacity_bytes, size_t data_disks_per_shelf);
 
+// Returns how many columns of each segment a shelf holds, if the pool is created now.
+size_t get_columns_per_shelf(const PoolConfig& pool);
+
 // Returns the size of a data disk with which the pool holds its capacity while one shelf is down,
 // in segments that keep a parity column. That is at least data_disk_size. columns_per_shelf is
 // fixed when the pool is created.

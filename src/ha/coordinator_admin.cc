@@ -29,6 +29,7 @@ proto::PoolStatus Coordinator::get_status() const {
   status.set_is_link_up(partner_.get_status() && !partner_.get_alert());
   status.set_is_partner_watchdog_up(partner_.is_watchdog_up());
   status.set_session_count(node_.replica.state.get_sessions().get_session_count());
+  for (const auto& shelf : shelves_) status.add_shelf_problems(shelf->get_problem());
   if (!is_serving()) {
     status.set_takeover_obstacle(get_message(standby_.get_readiness()));
     for (size_t index = 0; index < kShelfCount; ++index) {

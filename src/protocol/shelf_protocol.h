@@ -1,7 +1,8 @@
 // The protocol between a controller and the disks that one pool has in one shelf.
 //
-// kInspect, kReserve and kWriteMailbox execute one at a time, in order of arrival, and report only
-// durable state. Other requests complete in any order.
+// Control requests (kInspect, kReserve, kWriteMailbox and the opcodes from kInstallDisk on) execute
+// one at a time, in order of arrival, and report only durable state. Other requests complete in any
+// order.
 #pragma once
 
 #include "base/bytes.h"
@@ -23,7 +24,8 @@ enum class ShelfOpcode : uint16_t {
   kInspect = 2,    // Answered with proto::ShelfState.
   // proto::Reservation, answered with proto::ShelfState. Succeeds for a higher epoch, or for the
   // reserved epoch and its holder_incarnation. Issues a new session token, and replies once the
-  // reservation is durable and all I/O admitted under earlier tokens has finished.
+  // reservation is durable and all I/O admitted under earlier tokens has finished. Fails with
+  // kFailedPrecondition, and writes nothing, if the disks do not match expected_identity.
   kReserve = 3,
 
   // These fail with kReservationConflict unless epoch is the reserved one, and then with
@@ -35,12 +37,19 @@ enum class ShelfOpcode : uint16_t {
   kWrite = 7,
   kWriteDurable = 8,
   // Success means that every kWrite to the disk acknowledged under this token is durable.
+  // Answered with the disk's new write generation, as a uint64_t.
   kSync = 9,
 
-  // From an operator, without a reservation, and in order with kInspect. Opens the file of a data
-  // disk again, or that of the first unused slot, creating it if it is missing, and gives the disk
-  // a new ID. Invalidates the session token. Answered with proto::ShelfState.
+  // Opens the file of a data disk again, or that of the first unused slot, creating it if it is
+  // missing, extends it to offset bytes, and gives the disk a new ID. Invalidates the session
+  // token. Answered with proto::ShelfState. Needs the reservation unless epoch is 0.
   kInstallDisk = 10,
+  // Stores the payload, a proto::Membership, in the label of each working disk. Needs the
+  // reservation.
+  kAssignMembership = 11,
+  // From an operator, without a reservation. Extends each working data disk to offset bytes, and
+  // invalidates the session token. Answered with proto::ShelfState.
+  kGrowDisks = 12,
 };
 
 // The body of a kShelfRequest frame, followed by the payload.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/uuid.h"
 #include "runtime/file_system.h"
 
 namespace pairstore {
@@ -19,6 +20,9 @@ struct DiskState {
   bool has_lost_writes = false;
   uint64_t disk_id = 0;  // Changes when the disk is replaced by an empty one.
   uint64_t size_bytes = 0;
+  // Advances with each sync. A lower value than after an earlier sync shows a rollback.
+  uint64_t write_generation = 0;
+  Uuid disk_uuid;
 };
 
 // A pool's data disks, as seen by its owner under one reservation epoch.
@@ -42,6 +46,8 @@ class DiskArray {
   virtual void write(DiskAddress disk, uint64_t offset, std::span<const ByteSpan> parts,
                      Durability durability, Callback<Status> on_complete) = 0;
   virtual void sync(DiskAddress disk, Callback<Status> on_complete) = 0;
+  // Starts to give the disk a new ID and at least size_bytes. It may fail without notice.
+  virtual void reinstall_disk(DiskAddress /*disk*/, uint64_t /*size_bytes*/) {}
 };
 
 }  // namespace pairstore

@@ -2,6 +2,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/output.h"
+#include "cli/self_test.h"
 #include "config/topology.h"
 #include "config/units.h"
 #include "manager/admin/pool_check.h"
@@ -32,6 +33,7 @@ Task<Status> report_defects(Runtime& runtime, PoolLocator pool) {
 
 Task<Status> run_check(std::shared_ptr<std::string> pool_name, Runtime& runtime,
                        const ClusterConfig& config) {
+  if (Status status = run_self_tests(); !status) co_return status;
   spdlog::set_level(spdlog::level::off);  // Of the store and the local shelves.
   std::vector<PoolLocator> pools = list_pools(config);
   if (!pool_name->empty()) {

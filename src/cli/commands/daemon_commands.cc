@@ -1,5 +1,6 @@
 #include "cli/commands/commands.h"
 #include "cli/deployment/etcd_member.h"
+#include "cli/self_test.h"
 #include "daemon/nodes/daemons.h"
 #include "manager/manager_daemon.h"
 
@@ -21,7 +22,8 @@ void add_daemon_command(Command& root, const std::string& name, const std::strin
                      "Kill a hung controller, but leave its restart to a service manager");
   }
   command.set_cluster_action([options, run_daemon](const ClusterConfig& config) {
-    const Status status = check_administrator(config);
+    Status status = check_administrator(config);
+    if (status) status = run_self_tests();
     return status ? run_daemon(config, *options) : status;
   });
 }

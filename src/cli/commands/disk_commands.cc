@@ -24,12 +24,16 @@ Json describe_disk(const PoolView& view, const proto::DataDiskStatus& disk) {
   const DiskAddress address{static_cast<uint16_t>(disk.shelf_index() % kShelfCount),
                             static_cast<uint16_t>(disk.slot_index())};
   const std::string& health = proto::DiskHealth_Name(disk.health());
+  const Uuid uuid = Uuid::from_bytes(disk.disk_uuid()).value_or(Uuid());
   return {{"name", get_data_disk_name(pool, address)},
+          {"uuid", uuid.is_nil() ? "" : uuid.to_text()},
           {"pool", pool.get_pool().name},
           {"shelf", pool.get_pair().shelves[address.shelf_index].name},
           {"state", absl::AsciiStrToLower(absl::StripPrefix(health, "DISK_HEALTH_"))},
           {"size_bytes",
-           get_running_configuration(pool, view.get_best_reply()).pool.data_disk_size_bytes},
+           disk.size_bytes() != 0
+               ? disk.size_bytes()
+               : get_running_configuration(pool, view.get_best_reply()).pool.data_disk_size_bytes},
           {"used_bytes", disk.used_bytes()},
           {"missing_bytes", disk.missing_bytes()},
           {"repaired_block_count", disk.repaired_block_count()}};
@@ -97,6 +101,26 @@ Task<Status> run_add(Arguments arguments, Runtime& runtime, const ClusterConfig&
   co_return Status();
 }
 
+Task<Status> run_grow(Arguments arguments, Runtime& runtime, const ClusterConfig& config) {
+  std::vector<PoolLocator> pools = list_pools(config);
+  if (!arguments->name.empty()) {
+    const Result<PoolLocator> pool = find_pool(config, arguments->name);
+    if (!pool) co_return forward_error(pool);
+    pools.assign(1, *pool);
+  }
+  std::vector<Error> errors;
+  for (const PoolLocator& pool : pools) {
+    const Result<uint64_t> size_bytes = co_await grow_disks(runtime, pool);
+    if (size_bytes) {
+      fmt::print("The data disks of {} have {} each\n", pool.get_pool().name,
+                 format_rounded_size(*size_bytes));
+    } else {
+      errors.push_back(size_bytes.error());
+    }
+  }
+  co_return combine_errors(errors);
+}
+
 Task<Status> run_scrub(Arguments arguments, Runtime& runtime, const ClusterConfig& config) {
   const Result<PoolLocator> pool = find_pool(config, arguments->name);
   if (!pool) co_return forward_error(pool);
@@ -109,7 +133,7 @@ Task<Status> run_scrub(Arguments arguments, Runtime& runtime, const ClusterConfi
 
 void add_disk_commands(Command& root) {
   const auto arguments = std::make_shared<DiskArguments>();
-  Command disk = root.add_subcommand("disk", "List, fail, replace, add and scrub data disks");
+  Command disk = root.add_subcommand("disk", "List, fail, replace, add, grow and scrub data disks");
   Command list = disk.add_subcommand("list", "Show the state of every data disk");
   list.add_json_flag(arguments->is_json);
   list.set_cluster_task(std::bind_front(run_list, arguments));
@@ -125,6 +149,10 @@ void add_disk_commands(Command& root) {
   add_command("fail", "DISK", "Take a disk out of service", run_fail);
   add_command("replace", "DISK", "Open a disk's file as a new disk, and rebuild it", run_replace);
   add_command("add", "POOL", "Install the disks that were added to the cluster file", run_add);
+  Command grow = disk.add_subcommand(
+      "grow", "Extend the data disks, online, so that a full pool keeps parity with a shelf down");
+  grow.add_option("POOL", arguments->name, "A name from `pairstore status` (default: every pool)");
+  grow.set_cluster_task(std::bind_front(run_grow, arguments));
   add_command("scrub", "POOL", "Verify and repair all data and parity, online", run_scrub);
 }
 

@@ -60,6 +60,12 @@ void append_pool_notes(const Json& pool, Table& notes) {
     add_note(format_rounded_size(pool["unprotected_bytes"]) +
              " of data has no parity, and would be lost with one more disk");
   }
+  if (pool["lacks_parity_reserve"].get<bool>()) {
+    add_note(
+        "Its disks are too small to keep parity if a shelf fails when the pool is full; run "
+        "`pairstore disk grow " +
+        get_text("name") + "`");
+  }
   if (pool["degraded_bytes"] != 0) {
     add_note(format_rounded_size(pool["degraded_bytes"]) +
              " of data has reduced redundancy; see `pairstore disk list`");
@@ -90,7 +96,13 @@ void append_node_notes(const Json& report, Table& notes) {
     }
   }
   for (const Json& node : report["shelves"]) {
-    if (node["state"] == "down") notes.push_back({node["name"], "The shelf is down"});
+    const bool is_down = node["state"] == "down";
+    if (const std::string reason = node.value("reason", ""); !reason.empty()) {
+      notes.push_back(
+          {node["name"], (is_down ? "Not in use: " : "A disk is not in use: ") + reason});
+    } else if (is_down) {
+      notes.push_back({node["name"], "The shelf is down"});
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "protocol/volume_identity.h"
 
 namespace pairstore {
 namespace {
@@ -45,7 +46,8 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
     for (size_t index = 0; index < kShelfCount; ++index) {
       states[index] = reservation_.get_shelf_state(index);
     }
-    quorum = find_mailbox_quorum(pool_, states, journal_.get_shelf_versions());
+    quorum =
+        find_mailbox_quorum(pool_, states, journal_.get_shelf_versions(), journal_.get_pool_uuid());
     return quorum.has_value();
   };
   co_await condition_.wait_until(has_quorum, settings.shelf_timeout);
@@ -64,6 +66,9 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
   adopted_version_ = get_record_version(record_);
   if (record_.pool_uuid().empty()) record_.set_pool_uuid(runtime_.generate_uuid().to_bytes());
   if (record_.cluster_uuid().empty()) record_.set_cluster_uuid(pool_.cluster->uuid.to_bytes());
+  if (record_.target_uuid().empty()) {
+    record_.set_target_uuid(derive_legacy_uuid(pool_, 0).to_bytes());
+  }
   record_.mutable_log_disk_ids()->Resize(kShelfCount, 0);
   for (size_t index = 0; index < kShelfCount; ++index) {
     if (record_.epoch() == 0) record_log_disk_id(index);
@@ -125,6 +130,9 @@ void Mailbox::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> chang
       repair->record_version = record_.version();
       record_log_disk_id(index);
     }
+  }
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    reservation_.set_identity(index, make_shelf_identity(record_, index));
   }
   record_.SerializeToString(&encoded_record_);
   writes_.latest = record_.version();
@@ -229,6 +237,11 @@ void Mailbox::handle_acknowledgement(Broadcast& broadcast, size_t shelf_index, u
   if (&broadcast == &writes_) {
     journal_.get_shelf_versions()[shelf_index] = {.epoch = reservation_.get_epoch(),
                                                   .version = number};
+    if (previous == 0 && broadcast.confirmed != 0) {
+      // The pool's UUID has a majority, so it can no longer change.
+      journal_.get_pool_uuid() = Uuid::from_bytes(record_.pool_uuid()).value_or(Uuid());
+      reservation_.assign_memberships();
+    }
     grant_votes_to_repaired_shelves();
     condition_.notify_all();
   } else if (broadcast.confirmed != previous) {

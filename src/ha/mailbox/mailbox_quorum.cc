@@ -55,31 +55,41 @@ Status check_compatibility(const PoolLocator& pool, const proto::MailboxRecord& 
 }
 
 std::string describe_missing_voters(const PoolLocator& pool, const ShelfStates& states,
-                                    std::bitset<kShelfCount> voters) {
+                                    const PoolIdentity& identity, std::bitset<kShelfCount> voters) {
   std::string description;
   for (size_t index = 0; index < kShelfCount; ++index) {
     if (voters[index]) continue;
+    std::string cause = states[index] ? "empty or rolled back" : "unreachable";
+    if (const Status& status = identity.shelf_statuses[index]; !status) {
+      cause = fmt::format("refused ({})", status.error().message);
+    }
     description += fmt::format("{}{} is {}", description.empty() ? "" : ", ",
-                               pool.get_pair().shelves[index].name,
-                               states[index] ? "empty or rolled back" : "unreachable");
+                               pool.get_pair().shelves[index].name, cause);
   }
   return description;
 }
 
 }  // namespace
 
-proto::MailboxRecord decode_mailbox_record(const proto::ShelfState& state) {
-  return parse_message<proto::MailboxRecord>(view_as_bytes(state.mailbox_record()))
-      .value_or(proto::MailboxRecord());
-}
-
 Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfStates& states,
-                                          ShelfVersions known_versions) {
+                                          ShelfVersions known_versions,
+                                          const Uuid& journal_pool_uuid) {
+  const PoolIdentity identity = identify_pool(states, journal_pool_uuid);
+  if (is_foreign_journal(identity, journal_pool_uuid)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the journal belongs to the pool with UUID {}, but a shelf majority holds "
+                      "that with UUID {}; restore the files that came from another installation, "
+                      "or if it is the journal, move it away and restart the controller",
+                      journal_pool_uuid.to_text(),
+                      format_uuid_field(identity.record_pool_uuid.to_bytes()));
+  }
+  std::bitset<kShelfCount> members;
   MailboxQuorum quorum{.record = make_initial_record(pool)};
   ShelfVersions held_versions;
   for (size_t index = 0; index < kShelfCount; ++index) {
     const auto& state = states[index];
-    if (!state) continue;
+    if (!state || !identity.shelf_statuses[index]) continue;
+    members.set(index);
     proto::MailboxRecord record = decode_mailbox_record(*state);
     held_versions[index] = get_record_version(record);
     update_known_versions(known_versions, index, record);
@@ -89,16 +99,15 @@ Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfSt
   // Creating a pool can be interrupted with the record on one shelf only. Empty shelves vote if all
   // three answer and none is known to have lost anything.
   const bool is_new_pool =
-      std::ranges::all_of(states, [](const auto& state) { return state.has_value(); }) &&
-      held_versions == known_versions && quorum.record.committed().lsn() == 0;
+      members.all() && held_versions == known_versions && quorum.record.committed().lsn() == 0;
   for (size_t index = 0; index < kShelfCount; ++index) {
     const bool is_rolled_back = held_versions[index] < known_versions[index];
-    if (states[index] && is_rolled_back) record_probe("mailbox.shelf_lost_writes");
+    if (members[index] && is_rolled_back) record_probe("mailbox.shelf_lost_writes");
     quorum.voters[index] = is_new_pool || (held_versions[index].version != 0 && !is_rolled_back);
   }
   if (quorum.voters.count() < kShelfMajority) {
     return make_error(ErrorCode::kUnavailable, "no shelf majority: {}",
-                      describe_missing_voters(pool, states, quorum.voters));
+                      describe_missing_voters(pool, states, identity, quorum.voters));
   }
   if (const Status status = check_compatibility(pool, quorum.record); !status) {
     return forward_error(status);

@@ -3,6 +3,7 @@
 
 #include <bitset>
 
+#include "ha/mailbox/pool_identity.h"
 #include "journal/journal_region.h"
 #include "protocol/mailbox.pb.h"
 #include "protocol/shelf.pb.h"
@@ -11,9 +12,6 @@ namespace pairstore {
 
 // Version 2 has a feature level. Release 0.1.0, which would ignore that, refuses the version.
 inline constexpr uint32_t kMailboxFormatVersion = 2;
-
-// By shelf: its reply, or nullopt if it has not answered.
-using ShelfStates = std::array<std::optional<proto::ShelfState>, kShelfCount>;
 
 struct MailboxQuorum {
   // The newest record. For a pool that has never been served, its initial record, with epoch 0.
@@ -32,13 +30,11 @@ inline bool is_log_disk_valid(const proto::MailboxRecord& record, size_t shelf_i
   return index < record.log_disk_ids_size() && record.log_disk_ids(index) == disk_id;
 }
 
-// An absent or malformed record gives one with version 0.
-proto::MailboxRecord decode_mailbox_record(const proto::ShelfState& state);
-
 // Fails with kUnavailable if fewer than two shelves vote. known_versions is what the shelves held
-// before they were asked.
+// before they were asked. A shelf that identify_pool() rejects is ignored.
 Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfStates& states,
-                                          ShelfVersions known_versions);
+                                          ShelfVersions known_versions,
+                                          const Uuid& journal_pool_uuid = {});
 
 // Raises known_versions to what the shelf holds, and to what its record says of the others.
 void update_known_versions(ShelfVersions& known_versions, size_t shelf_index,

@@ -16,10 +16,11 @@ struct ReadRound {
 }  // namespace
 
 MailboxReader::MailboxReader(Clock& clock, const PoolLocator& pool, ShelfClients& shelves,
-                             ShelfVersions& known_versions)
+                             ShelfVersions& known_versions, Uuid* journal_pool_uuid)
     : pool_(pool),
       shelves_(shelves),
       known_versions_(known_versions),
+      journal_pool_uuid_(journal_pool_uuid),
       reply_condition_(clock),
       tick_timer_(clock, pool.get_settings().detection.heartbeat_interval, [this] {
         for (ShelfView& view : views_) {
@@ -29,6 +30,7 @@ MailboxReader::MailboxReader(Clock& clock, const PoolLocator& pool, ShelfClients
 
 Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
   const ShelfVersions versions_before_read = known_versions_;
+  const Uuid pool_uuid_before_read = get_journal_pool_uuid();
   const auto round = std::make_shared<ReadRound>();
   for (size_t index = 0; index < kShelfCount; ++index) {
     ShelfClient& shelf = *shelves_[index];
@@ -44,14 +46,22 @@ Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
                          --views_[index].pending_count;
                          --round->pending_count;
                          if (reply) round->states[index] = parse_message<proto::ShelfState>(*reply);
+                         if (!reply) shelves_[index]->record_refusal(reply.error());
                          handle_reply(index, round->states[index]);
                          reply_condition_.notify_all();
                        });
   }
 
   while (true) {
-    Result<MailboxQuorum> quorum = find_mailbox_quorum(pool_, round->states, versions_before_read);
-    if (quorum) co_return find_newest_record(std::move(quorum->record));
+    Result<MailboxQuorum> quorum =
+        find_mailbox_quorum(pool_, round->states, versions_before_read, pool_uuid_before_read);
+    if (quorum) {
+      proto::MailboxRecord record = find_newest_record(std::move(quorum->record));
+      for (size_t index = 0; index < kShelfCount; ++index) {
+        shelves_[index]->set_identity(make_shelf_identity(record, index));
+      }
+      co_return record;
+    }
     if (round->pending_count == 0) co_return forward_error(quorum);
     co_await reply_condition_.wait();
   }
@@ -82,6 +92,32 @@ proto::MailboxRecord MailboxReader::find_newest_record(proto::MailboxRecord newe
 }
 
 void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfState> state) {
+  replies_[shelf_index] = std::move(state);
+  const PoolIdentity identity = identify_pool(replies_, get_journal_pool_uuid());
+  // What one unconfirmed shelf says could come from another installation.
+  const bool is_trusted =
+      identity.is_confirmed && !is_foreign_journal(identity, get_journal_pool_uuid());
+  if (is_trusted && journal_pool_uuid_ != nullptr && journal_pool_uuid_->is_nil()) {
+    *journal_pool_uuid_ = identity.pool_uuid;
+  }
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (const Status& status = identity.shelf_statuses[index]; !status) {
+      shelves_[index]->record_refusal(status.error());
+      update_view(index, std::nullopt);
+      continue;
+    }
+    const auto& reply = replies_[index];
+    if (index == shelf_index) {
+      if (reply) shelves_[index]->record_state(*reply);
+      update_view(index, reply);
+    }
+    if (is_trusted && views_[index].state) {
+      update_known_versions(known_versions_, index, views_[index].record);
+    }
+  }
+}
+
+void MailboxReader::update_view(size_t shelf_index, std::optional<proto::ShelfState> state) {
   ShelfView& view = views_[shelf_index];
   if (!state || !view.state || state->heartbeat_count() != view.state->heartbeat_count()) {
     view.heartbeat_inactivity.record_activity();
@@ -91,10 +127,7 @@ void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfS
       (view.has_seen_heartbeat || state->heartbeat_count() > view.state->heartbeat_count());
   view.is_owner_silent =
       view.heartbeat_inactivity.has_exceeded(pool_.get_settings().detection.peer_timeout);
-  if (state) {
-    view.record = decode_mailbox_record(*state);
-    update_known_versions(known_versions_, shelf_index, view.record);
-  }
+  if (state) view.record = decode_mailbox_record(*state);
   view.state = std::move(state);
 }
 

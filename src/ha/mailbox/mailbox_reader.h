@@ -11,8 +11,9 @@ namespace pairstore {
 // be destroyed together with the shelf clients.
 class MailboxReader {
  public:
+  // journal_pool_uuid, unless it is null, is checked against the shelves, or set if it is nil.
   MailboxReader(Clock& clock, const PoolLocator& pool, ShelfClients& shelves,
-                ShelfVersions& known_versions);
+                ShelfVersions& known_versions, Uuid* journal_pool_uuid = nullptr);
 
   // Returns a record at least as new as any that had a majority when the call began. It may lack a
   // majority itself, so acting on it is safe only where acting on an older one would be.
@@ -22,7 +23,7 @@ class MailboxReader {
   [[nodiscard]] bool is_owner_silent() const;
   // True if, between two reads, the owner in record has sent a heartbeat to a shelf majority.
   [[nodiscard]] bool has_seen_heartbeat(const proto::MailboxRecord& record) const;
-  // The last reply of the shelf, or nullopt if the last request failed.
+  // The last reply of the shelf, or nullopt if the last request failed or the shelf is refused.
   [[nodiscard]] const std::optional<proto::ShelfState>& get_shelf_state(size_t shelf_index) const {
     return views_[shelf_index].state;
   }
@@ -39,10 +40,16 @@ class MailboxReader {
 
   [[nodiscard]] proto::MailboxRecord find_newest_record(proto::MailboxRecord newest) const;
   void handle_reply(size_t shelf_index, std::optional<proto::ShelfState> state);
+  void update_view(size_t shelf_index, std::optional<proto::ShelfState> state);
+  [[nodiscard]] Uuid get_journal_pool_uuid() const {
+    return journal_pool_uuid_ != nullptr ? *journal_pool_uuid_ : Uuid();
+  }
 
   PoolLocator pool_;
   ShelfClients& shelves_;
   ShelfVersions& known_versions_;
+  Uuid* journal_pool_uuid_;
+  ShelfStates replies_;  // Including those of refused shelves.
   std::array<ShelfView, kShelfCount> views_;
   Condition reply_condition_;
   PeriodicTimer tick_timer_;

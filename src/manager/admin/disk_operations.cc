@@ -5,6 +5,7 @@
 #include "config/topology.h"
 #include "config/units.h"
 #include "manager/admin/admin_client.h"
+#include "protocol/disk_health.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
@@ -76,12 +77,16 @@ Task<Result<std::vector<DiskAddress>>> list_empty_slots(Runtime& runtime, PoolLo
   const ShelfRequest request{.opcode = ShelfOpcode::kInspect};
   const auto state = co_await send_shelf_request(runtime, pool, shelf_index, request);
   if (!state) co_return forward_error(state);
+  // Larger disks show that data_disk_size is derived from the new number of disks.
+  const size_t slot_count = std::max(state->disks_size() - kFirstDataDiskIndex, 1);
+  const uint64_t max_size_bytes =
+      add_parity_reserve(config.data_disk_size_bytes, std::min(slot_count, kMaxColumnsPerShelf));
   std::vector<DiskAddress> slots;
   for (size_t slot_index = 0; slot_index < config.data_disks_per_shelf; ++slot_index) {
     const auto disk_index = static_cast<int>(kFirstDataDiskIndex + slot_index);
     if (disk_index >= state->disks_size()) {
       slots.push_back({shelf_index, static_cast<uint16_t>(slot_index)});
-    } else if (state->disks(disk_index).size_bytes() != config.data_disk_size_bytes) {
+    } else if (state->disks(disk_index).size_bytes() > max_size_bytes) {
       co_return make_error(ErrorCode::kInvalidArgument,
                            "the cluster file gives pool {0} data disks of {1}, but they have {2}; "
                            "set data_disk_size = \"{2}\"",
@@ -90,6 +95,27 @@ Task<Result<std::vector<DiskAddress>>> list_empty_slots(Runtime& runtime, PoolLo
     }
   }
   co_return slots;
+}
+
+// Returns the owner's report once it uses every disk, and those of the first shelf_count shelves
+// have size_bytes.
+Task<Result<proto::RedundancyStatus>> wait_for_disks(Runtime& runtime, PoolLocator pool,
+                                                     size_t shelf_count, uint64_t size_bytes) {
+  const auto is_ready = [&](const proto::DataDiskStatus& disk) {
+    return is_disk_in_service(disk) && disk.health() != proto::DISK_HEALTH_STALLED &&
+           (disk.shelf_index() >= shelf_count || disk.size_bytes() >= size_bytes);
+  };
+  const TimePoint deadline = runtime.get_time() + kAcceptanceTimeout;
+  while (runtime.get_time() < deadline) {
+    const PoolView view = co_await fetch_pool_view(runtime, pool, kRequestTimeout);
+    Result<proto::RedundancyStatus> redundancy = get_redundancy_status(view);
+    if (redundancy && std::ranges::all_of(redundancy->disks(), is_ready)) co_return redundancy;
+    co_await sleep_for(runtime, kPollInterval);
+  }
+  co_return make_error(ErrorCode::kTimeout,
+                       "pool {} does not use all its disks at a size of {}; see `pairstore disk "
+                       "list`, and repeat the command",
+                       pool.get_pool().name, format_size(size_bytes));
 }
 
 }  // namespace
@@ -151,6 +177,33 @@ Task<Result<size_t>> add_disks(Runtime& runtime, PoolLocator pool) {
     if (!status) co_return forward_error(status);
   }
   co_return new_disks.size();
+}
+
+Task<Result<uint64_t>> grow_disks(Runtime& runtime, PoolLocator pool) {
+  const PoolView view = co_await fetch_pool_view(runtime, pool, kRequestTimeout);
+  Result<proto::RedundancyStatus> redundancy = get_redundancy_status(view);
+  if (!redundancy) co_return forward_error(redundancy);
+  if (!std::ranges::all_of(redundancy->disks(), is_disk_in_service)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "pool {} has a disk that is out of service; start or replace those that "
+                         "`pairstore disk list` shows, and repeat the command",
+                         pool.get_pool().name);
+  }
+  const uint64_t size_bytes =
+      get_target_data_disk_size(pool.get_pool(), std::max(redundancy->parity_column_count(), 1U));
+  const ShelfRequest request{.offset = size_bytes, .opcode = ShelfOpcode::kGrowDisks};
+  // One at a time, because each request briefly disconnects a shelf from the owner.
+  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    const auto state = co_await send_shelf_request(runtime, pool, shelf_index, request);
+    if (!state) co_return forward_error(state);
+    redundancy = co_await wait_for_disks(runtime, pool, shelf_index + 1, size_bytes);
+    if (!redundancy) co_return forward_error(redundancy);
+  }
+  if (!redundancy->lacks_parity_reserve()) co_return size_bytes;
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "disks of {} are too small for the capacity that the owner of pool {} runs "
+                       "with; use the controllers' cluster file, or first run `pairstore disk add`",
+                       format_size(size_bytes), pool.get_pool().name);
 }
 
 }  // namespace pairstore

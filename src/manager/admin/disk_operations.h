@@ -27,4 +27,8 @@ Task<Status> replace_disk(Runtime& runtime, DiskLocator disk);
 // until the owner has accepted them. Returns their count.
 Task<Result<size_t>> add_disks(Runtime& runtime, PoolLocator pool);
 
+// Has the running shelves extend the pool's data disks to get_target_data_disk_size(), and waits
+// until the owner uses them. Returns that size. Repeating it is harmless.
+Task<Result<uint64_t>> grow_disks(Runtime& runtime, PoolLocator pool);
+
 }  // namespace pairstore

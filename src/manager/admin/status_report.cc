@@ -45,12 +45,18 @@ Json describe_controller(PairViews views, size_t index) {
 Json describe_shelf(PairViews views, size_t index) {
   constexpr std::array kStateNames{"down", "repairing", "up", "unknown"};  // By ShelfState.
   size_t state = kStateNames.size() - 1;
+  std::string reason;
   for (const PoolView& view : views) {
+    const auto& problems = view.get_best_reply().shelf_problems();
+    if (reason.empty() && problems.size() == kShelfCount) reason = problems[index];
     const auto& shelves = view.get_best_reply().shelves();
     if (shelves.size() == kShelfCount) state = std::min<size_t>(state, shelves[index]);
   }
   const PairConfig& pair = views.front().pool.get_pair();
-  return {{"name", pair.shelves[index].name}, {"pair", pair.name}, {"state", kStateNames[state]}};
+  return {{"name", pair.shelves[index].name},
+          {"pair", pair.name},
+          {"state", kStateNames[state]},
+          {"reason", reason}};
 }
 
 // Returns null unless the job is running.
@@ -92,6 +98,7 @@ Json describe_pool(const PoolView& view) {
           {"nearly_full", reply.used_bytes() > pool.capacity_bytes * kNearlyFullPercent / 100},
           {"degraded_bytes", reply.degraded_bytes()},
           {"unprotected_bytes", redundancy.unprotected_bytes()},
+          {"lacks_parity_reserve", redundancy.lacks_parity_reserve()},
           {"failed_disk_count", std::ranges::count(redundancy.disks(), false, is_disk_in_service)},
           {"rebuild", describe_progress(redundancy.has_rebuild(), redundancy.rebuild())},
           {"scrub", describe_progress(redundancy.has_scrub(), redundancy.scrub())},

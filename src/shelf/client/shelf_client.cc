@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
+
 #include "base/test_hooks.h"
 #include "protocol/endpoints.h"
 
@@ -41,10 +43,31 @@ void ShelfClient::fail_request(Epoch epoch, ShelfCallback on_complete) {
   if (!failure_timer_->is_pending()) failure_timer_->start(kFailureDelay);
 }
 
-void ShelfClient::disconnect(const Error& error) {
+void ShelfClient::record_refusal(const Error& error) {
+  if (error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kReservationConflict)
+    return;
+  problem_ = error.message;
+  log_outage(error);
+}
+
+void ShelfClient::record_state(const proto::ShelfState& state) {
+  if (logger_ && !std::exchange(logged_error_, {}).empty()) {
+    logger_->log_info("{} is available again", get_name());
+  }
+  const auto failed_disk = std::ranges::find_if(
+      state.disks(), [](const proto::DiskInfo& disk) { return !disk.failure().empty(); });
+  problem_ = failed_disk == state.disks().end() ? "" : failed_disk->failure();
+}
+
+void ShelfClient::log_outage(const Error& error) {
   if (logger_ && std::exchange(logged_error_, error.message) != error.message) {
     logger_->log_warning("{} is unavailable: {}", get_name(), error.message);
   }
+}
+
+void ShelfClient::disconnect(const Error& error) {
+  log_outage(error);
+  if (error.message != problem_) problem_.clear();
   last_error_ = error;
   for (Channel& channel : channels_) {
     for (auto& [request_id, request] : channel.pending_requests) {
@@ -151,9 +174,6 @@ void ShelfClient::handle_tick() {
 }
 
 void ShelfClient::finish_connecting() {
-  if (logger_ && !std::exchange(logged_error_, {}).empty()) {
-    logger_->log_info("{} is available again", get_name());
-  }
   is_connected_ = true;
   if (observer_ != nullptr) observer_->handle_connect(shelf_index_);
 }

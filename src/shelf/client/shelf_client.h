@@ -7,6 +7,7 @@
 #include "base/logger.h"
 #include "config/cluster_config.h"
 #include "protocol/connection.h"
+#include "protocol/shelf.pb.h"
 #include "protocol/shelf_protocol.h"
 #include "runtime/periodic_timer.h"
 
@@ -38,6 +39,14 @@ class ShelfClient {
   [[nodiscard]] bool is_starting() const { return !is_connected_ && !last_error_; }
   // The highest epoch that this controller has requested from the shelf or seen reserved there.
   [[nodiscard]] Epoch get_highest_epoch() const { return highest_epoch_; }
+  // What a reservation expects of the shelf's disks, by the newest mailbox record.
+  [[nodiscard]] const proto::ShelfIdentity& get_identity() const { return identity_; }
+  void set_identity(proto::ShelfIdentity identity) { identity_ = std::move(identity); }
+  // Why the running shelf, or one of its disks, is not used. Empty if there is no such reason.
+  [[nodiscard]] const std::string& get_problem() const { return problem_; }
+  // Call with the result of inspecting or reserving the shelf.
+  void record_refusal(const Error& error);
+  void record_state(const proto::ShelfState& state);
 
   // on_complete runs from the event loop, and must not destroy the ShelfClient.
   void send_request(ShelfRequest request, std::span<const ByteSpan> payload,
@@ -74,6 +83,7 @@ class ShelfClient {
   void handle_frame(Channel& channel, FrameType type, ByteSpan body);
   void handle_tick();
   void finish_connecting();
+  void log_outage(const Error& error);
   void complete_failed_requests();
 
   Runtime& runtime_;
@@ -86,6 +96,8 @@ class ShelfClient {
   bool is_connected_ = false;
   std::optional<Error> last_error_;
   std::string logged_error_;  // Of the current outage.
+  proto::ShelfIdentity identity_;
+  std::string problem_;
   Epoch highest_epoch_ = 0;
   uint64_t last_request_id_ = 0;
   std::deque<PendingRequest> failed_requests_;

@@ -1,6 +1,11 @@
 #include "shelf/client/shelf_reservation.h"
 
+#include <algorithm>
+
+#include "shelf/shelf_identity.h"
+
 namespace pairstore {
+
 ShelfReservation::ShelfReservation(ShelfClients& shelves, proto::Reservation reservation,
                                    Callbacks callbacks)
     : ShelfSessions(shelves, reservation.epoch(), std::move(callbacks.on_conflict)),
@@ -12,6 +17,27 @@ void ShelfReservation::reserve_shelves() {
   for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
     if (get_client(shelf_index).is_connected()) handle_connect(shelf_index);
   }
+}
+
+void ShelfReservation::assign_memberships() {
+  if (std::exchange(is_assigning_memberships_, true)) return;
+  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    assign_membership(shelf_index);
+  }
+}
+
+void ShelfReservation::assign_membership(size_t shelf_index) {
+  const auto& state = get_shelf_state(shelf_index);
+  const proto::Membership& membership = get_client(shelf_index).get_identity().membership();
+  const auto needs_label = [&membership](const proto::DiskInfo& disk) {
+    return disk.failure().empty() && !is_same_membership(disk.membership(), membership);
+  };
+  if (!state || std::ranges::none_of(state->disks(), needs_label)) return;
+  const std::string message = membership.SerializeAsString();
+  const std::array payload{view_as_bytes(message)};
+  // After a failure the disks stay identified by their IDs, until the shelf is next reserved.
+  send_request(shelf_index, {.opcode = ShelfOpcode::kAssignMembership}, payload,
+               [](const Result<ByteSpan>& /*reply*/) {});
 }
 
 uint64_t ShelfReservation::get_log_disk_id(size_t shelf_index) const {
@@ -39,6 +65,7 @@ void ShelfReservation::end_session(size_t shelf_index, uint64_t session_token, c
 
 void ShelfReservation::handle_connect(size_t shelf_index) {
   if (!is_reserving_) return;
+  *reservation_.mutable_expected_identity() = get_client(shelf_index).get_identity();
   const std::string message = reservation_.SerializeAsString();
   const std::array payload{view_as_bytes(message)};
   get_client(shelf_index)
@@ -54,6 +81,7 @@ void ShelfReservation::handle_disconnect(size_t shelf_index, const Error& /*caus
 
 void ShelfReservation::handle_reserve_reply(size_t shelf_index, const Result<ByteSpan>& reply) {
   if (!reply) {
+    get_client(shelf_index).record_refusal(reply.error());
     fail_shelf(shelf_index, reply.error());
     return;
   }
@@ -62,7 +90,15 @@ void ShelfReservation::handle_reserve_reply(size_t shelf_index, const Result<Byt
     fail_shelf(shelf_index, {.code = ErrorCode::kProtocolError, .message = "malformed ShelfState"});
     return;
   }
+  // A shelf of release 0.1.0 accepts every reservation.
+  if (Status status = check_shelf_identity(*state, get_client(shelf_index).get_identity());
+      !status) {
+    handle_reserve_reply(shelf_index, forward_error(status));
+    return;
+  }
+  get_client(shelf_index).record_state(*state);
   get_mutable_session(shelf_index).state = std::move(state);
+  if (is_assigning_memberships_) assign_membership(shelf_index);
   on_shelf_change_(shelf_index);
 }
 

@@ -18,6 +18,13 @@ class ShelfReservation final : public ShelfSessions {
 
   // Sends the reserve request to each connected shelf, and from now on to each that connects.
   void reserve_shelves();
+  // Sets what the shelf's next reserve request expects of its disks.
+  void set_identity(size_t shelf_index, proto::ShelfIdentity identity) {
+    get_client(shelf_index).set_identity(std::move(identity));
+  }
+  // Labels the disks of each reserved shelf with its identity's membership, and from now on those
+  // of each shelf that is reserved. Requires that a mailbox majority has the pool's UUID.
+  void assign_memberships();
 
   [[nodiscard]] const std::optional<proto::ShelfState>& get_shelf_state(size_t shelf_index) const {
     return get_session(shelf_index).state;
@@ -37,10 +44,12 @@ class ShelfReservation final : public ShelfSessions {
   void handle_connect(size_t shelf_index) override;
   void handle_disconnect(size_t shelf_index, const Error& cause) override;
   void handle_reserve_reply(size_t shelf_index, const Result<ByteSpan>& reply);
+  void assign_membership(size_t shelf_index);
 
   proto::Reservation reservation_;
   Callback<size_t> on_shelf_change_;
   bool is_reserving_ = false;
+  bool is_assigning_memberships_ = false;
 };
 
 }  // namespace pairstore

@@ -48,7 +48,9 @@ DiskState ShelfSessions::get_disk_state(DiskAddress disk) const {
   return {.is_available = info.failure().empty(),
           .has_lost_writes = !session.is_voting,
           .disk_id = info.disk_id(),
-          .size_bytes = info.size_bytes()};
+          .size_bytes = info.size_bytes(),
+          .write_generation = info.write_generation(),
+          .disk_uuid = Uuid::from_bytes(info.disk_uuid()).value_or(Uuid())};
 }
 
 void ShelfSessions::read(DiskAddress disk, uint64_t offset, size_t length,
@@ -73,12 +75,30 @@ void ShelfSessions::write(DiskAddress disk, uint64_t offset, std::span<const Byt
 void ShelfSessions::sync(DiskAddress disk, Callback<Status> on_complete) {
   send_request(
       disk.shelf_index, {.disk_index = get_disk_index(disk), .opcode = ShelfOpcode::kSync}, {},
-      discard_payload(
-          [this, disk, on_complete = std::move(on_complete)](const Status& status) mutable {
-            // The shelf fails every later sync until it is reserved again.
-            if (!status) fail_shelf(disk.shelf_index, status.error());
-            on_complete(status);
-          }));
+      [this, disk, on_complete = std::move(on_complete)](const Result<ByteSpan>& reply) mutable {
+        if (reply) {
+          set_write_generation(disk, *reply);
+        } else {
+          // The shelf fails every later sync until it is reserved again.
+          fail_shelf(disk.shelf_index, reply.error());
+        }
+        on_complete(reply ? Status() : forward_error(reply));
+      });
+}
+
+void ShelfSessions::set_write_generation(DiskAddress disk, ByteSpan sync_reply) {
+  auto& state = sessions_[disk.shelf_index].state;
+  const auto generation = consume_struct<uint64_t>(sync_reply);
+  if (!generation || !state || get_disk_index(disk) >= state->disks_size()) return;
+  state->mutable_disks(get_disk_index(disk))->set_write_generation(*generation);
+}
+
+void ShelfSessions::reinstall_disk(DiskAddress disk, uint64_t size_bytes) {
+  send_request(disk.shelf_index,
+               {.offset = size_bytes,
+                .disk_index = get_disk_index(disk),
+                .opcode = ShelfOpcode::kInstallDisk},
+               {}, [](const Result<ByteSpan>& /*reply*/) {});
 }
 
 void ShelfSessions::handle_reservation_conflict(const Error& error) {

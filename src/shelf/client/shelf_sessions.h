@@ -43,6 +43,7 @@ class ShelfSessions : public DiskArray, protected ShelfObserver {
   void write(DiskAddress disk, uint64_t offset, std::span<const ByteSpan> parts,
              Durability durability, Callback<Status> on_complete) final;
   void sync(DiskAddress disk, Callback<Status> on_complete) final;
+  void reinstall_disk(DiskAddress disk, uint64_t size_bytes) final;
 
  protected:
   // on_conflict is called when another epoch has been reserved. Every later request fails.
@@ -52,6 +53,8 @@ class ShelfSessions : public DiskArray, protected ShelfObserver {
   ShelfSession& get_mutable_session(size_t shelf_index) { return sessions_[shelf_index]; }
 
  private:
+  void set_write_generation(DiskAddress disk, ByteSpan sync_reply);
+
   ShelfClients& shelves_;
   Epoch epoch_;
   Callback<const Error&> on_conflict_;

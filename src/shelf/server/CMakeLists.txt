@@ -1,1 +1,1 @@
-pairstore_add_library(shelf_server pairstore_protocol)
+pairstore_add_library(shelf_server pairstore_shelf)

@@ -1,6 +1,8 @@
 #include "shelf/server/disk_set.h"
 
 #include "base/test_hooks.h"
+#include "config/topology.h"
+#include "shelf/shelf_identity.h"
 
 namespace pairstore {
 namespace {
@@ -22,14 +24,28 @@ ShelfDiskConfig make_disk_config(const PoolLocator& pool, size_t shelf_index, ui
   if (disk_index == kLogDiskIndex) {
     return make_config("log", pool.get_pair().get_journal_region_size());
   }
-  return make_config(fmt::format("data{}", disk_index - kFirstDataDiskIndex),
-                     pool.get_pool().data_disk_size_bytes);
+  return make_config(
+      fmt::format("data{}", disk_index - kFirstDataDiskIndex),
+      get_target_data_disk_size(pool.get_pool(), get_columns_per_shelf(pool.get_pool())));
+}
+
+Status check_disk_size(uint64_t size_bytes) {
+  constexpr uint64_t kMaxDiskSize = 2048 * kTiB;
+  if (size_bytes % kBlockSize == 0 && size_bytes <= kMaxDiskSize) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "disk size {} must be a multiple of {}, and at most {}", size_bytes, kBlockSize,
+                    kMaxDiskSize);
+}
+
+bool is_same_reservation(const proto::Reservation& first, const proto::Reservation& second) {
+  return first.epoch() == second.epoch() &&
+         first.holder_incarnation() == second.holder_incarnation();
 }
 
 }  // namespace
 
 DiskSet::DiskSet(Runtime& runtime)
-    : runtime_(runtime), record_slots_(kMailboxMagic, kMailboxSlotSize) {}
+    : runtime_(runtime), log_tracker_(runtime), record_slots_(kMailboxMagic, kMailboxSlotSize) {}
 
 Status DiskSet::open_disks(const PoolLocator& pool, size_t shelf_index) {
   pool_ = pool;
@@ -40,17 +56,29 @@ Status DiskSet::open_disks(const PoolLocator& pool, size_t shelf_index) {
     ShelfDiskConfig config = make_disk_config(pool, shelf_index, disk_index);
     auto file = runtime_.open_disk_file(config.path, kDiskLabelSize + config.size_bytes);
     if (!file && file.error().is_retryable()) return forward_error(file);
-    if (file && disk_index == kLogDiskIndex) (*file)->allocate_space();
     is_any_file_open = is_any_file_open || file.has_value();
-    disks_.push_back(std::make_unique<ShelfDisk>(runtime_, std::move(config), std::move(file)));
+    disks_.push_back(make_disk(std::move(config), std::move(file)));
   }
+  log_tracker_.set_disks(get_mailbox_disk(), *disks_[kLogDiskIndex],
+                         pool.get_settings().detection.heartbeat_interval);
   return is_any_file_open ? Status() : get_mailbox_status();
 }
 
+std::unique_ptr<ShelfDisk> DiskSet::make_disk(ShelfDiskConfig config,
+                                              Result<std::unique_ptr<DiskFile>> file) {
+  return std::make_unique<ShelfDisk>(runtime_, std::move(config), std::move(file),
+                                     [this] { session_token_.reset(); });
+}
+
 Task<Status> DiskSet::recover_state() {
+  if (!get_mailbox_disk().is_label_loaded()) {
+    record_.reset();
+    is_accepted_ = false;
+  }
   co_await load_labels();
   // A failed write may have landed. Overwriting its slot keeps it from appearing after a restart.
-  if (!get_mailbox_disk().get_status()) co_await get_mailbox_disk().write_label(reservation_);
+  if (!get_mailbox_disk().get_status() && check_accepted())
+    co_await write_reservation(get_mailbox_disk());
   if (!get_mailbox_disk().get_status()) co_return get_mailbox_status();
   if (!record_) {
     record_status_ = co_await load_record();
@@ -69,10 +97,56 @@ Task<> DiskSet::load_labels() {
   // In a tie the mailbox disk wins, because no reserve succeeds without it.
   for (const auto& disk : disks_) {
     if (disk->get_label().reservation().epoch() <= reservation_.epoch()) continue;
+    if (!check_membership(*disk)) continue;
     if (disk.get() != &get_mailbox_disk()) record_probe("shelf.epoch_from_other_label");
     reservation_ = disk->get_label().reservation();
     session_token_.reset();
   }
+}
+
+// The mailbox disk needs no check here, because check_shelf_identity() judges the shelf by it.
+Status DiskSet::check_membership(const ShelfDisk& disk) const {
+  const proto::DiskLabel& label = disk.get_label();
+  const proto::DiskLabel& mailbox_label = get_mailbox_disk().get_label();
+  const proto::Membership& expected =
+      mailbox_label.has_membership() ? mailbox_label.membership() : identity_.membership();
+  if (&disk == &get_mailbox_disk() || is_mutation_enabled("disk-pool-check")) return {};
+  if (label.has_membership()) {
+    if (expected.pool_uuid().empty() && identity_.known_disks().empty()) return {};
+    if (label.membership().pool_uuid() == expected.pool_uuid()) return {};
+    if (find_known_disk(identity_, label.disk_id())) return {};
+    return disk.make_content_error(
+        fmt::format("it belongs to a pool of another installation (UUID {}, expected {})",
+                    format_uuid_field(label.membership().pool_uuid()),
+                    format_uuid_field(expected.pool_uuid())));
+  }
+  // Only release 0.1.0 has stored data under a label without a membership.
+  if (!label.disk_uuid().empty() || label.reservation().epoch() == 0 ||
+      is_same_reservation(label.reservation(), mailbox_label.reservation()) ||
+      find_known_disk(identity_, label.disk_id()) ||
+      (expected.pool_uuid().empty() && identity_.known_disks().empty())) {
+    return {};
+  }
+  return disk.make_content_error(
+      fmt::format("the pool has no disk with its ID {:016x}, so it belongs to another installation",
+                  label.disk_id()));
+}
+
+Status DiskSet::check_accepted() const {
+  if (is_accepted_ || reservation_.epoch() == 0) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "no controller has accepted the disks of shelf {} since it started; see "
+                    "`pairstore status`",
+                    get_mailbox_disk().get_config().shelf_name);
+}
+
+void DiskSet::check_memberships() {
+  for (const auto& disk : disks_) disk->set_membership_status(check_membership(*disk));
+}
+
+Task<> DiskSet::write_reservation(ShelfDisk& disk) {
+  return disk.write_label(
+      [this](proto::DiskLabel& label) { *label.mutable_reservation() = reservation_; });
 }
 
 Task<Status> DiskSet::load_record() {
@@ -91,32 +165,47 @@ Task<Status> DiskSet::load_record() {
 proto::ShelfState DiskSet::get_state() const {
   proto::ShelfState state;
   *state.mutable_reservation() = reservation_;
-  state.set_mailbox_record(*record_);
+  if (record_) state.set_mailbox_record(*record_);
   state.set_heartbeat_count(heartbeat_count_);
   for (const auto& disk : disks_) {
     proto::DiskInfo& info = *state.add_disks();
     info.set_disk_id(disk->get_label().disk_id());
-    info.set_size_bytes(disk->get_config().size_bytes);
+    info.set_disk_uuid(disk->get_label().disk_uuid());
+    info.set_size_bytes(disk->get_size());
+    info.set_write_generation(disk->get_label().write_generation());
+    *info.mutable_membership() = disk->get_label().membership();
     if (const Status status = disk->get_status(); !status) info.set_failure(status.error().message);
   }
   return state;
 }
 
 Task<Result<proto::ShelfState>> DiskSet::reserve_disks(proto::Reservation reservation) {
-  if (auto status = check_new_reservation(reservation); !status) co_return forward_error(status);
+  proto::ShelfIdentity identity = reservation.expected_identity();
+  Status status;
+  if (reservation.has_expected_identity()) status = check_shelf_identity(get_state(), identity);
+  if (!status) record_probe("shelf.identity_mismatch");
+  reservation.clear_expected_identity();
+  if (status) status = check_new_reservation(reservation);
+  if (!status) co_return forward_error(status);
+  identity_ = std::move(identity);
+  is_accepted_ = true;
   reservation_ = std::move(reservation);
   session_token_.reset();  // From here on no I/O is admitted.
+  check_memberships();
+  ShelfDisk& log_disk = *disks_[kLogDiskIndex];
+  if (log_disk.get_status()) log_disk.allocate_space();
 
   std::vector<Task<>> label_writes;
   for (const auto& disk : disks_) {
     // Cleared before the old token's I/O has finished: nobody may be waiting for its replies, so
     // its failures are reported under the new token.
     disk->clear_write_failure();
-    label_writes.push_back(disk->write_label(reservation_));
+    label_writes.push_back(write_reservation(*disk));
   }
   for (const Task<>& label_write : label_writes) co_await label_write;
   for (const auto& disk : disks_) co_await disk->wait_until_idle();
-  if (auto status = get_mailbox_status(); !status) co_return forward_error(status);
+  if (log_disk.get_status()) co_await log_tracker_.invalidate_if_rolled_back();
+  if (status = get_mailbox_status(); !status) co_return forward_error(status);
 
   failed_disk_indexes_.clear();
   for (size_t index = 0; index < disks_.size(); ++index) {
@@ -137,8 +226,7 @@ Status DiskSet::check_new_reservation(const proto::Reservation& reservation) con
         reservation.epoch(), reservation.ByteSizeLong(), kMaxReservationSize);
   }
   if (reservation.epoch() > reservation_.epoch()) return {};
-  if (reservation.epoch() == reservation_.epoch() &&
-      reservation.holder_incarnation() == reservation_.holder_incarnation()) {
+  if (is_same_reservation(reservation, reservation_)) {
     record_probe("shelf.reserve_repeated");
     return {};
   }
@@ -164,7 +252,10 @@ Task<Status> DiskSet::write_mailbox(std::string record) {
   co_return record_status_;
 }
 
-Task<Result<proto::ShelfState>> DiskSet::install_disk(uint32_t disk_index) {
+Task<Result<proto::ShelfState>> DiskSet::install_disk(uint32_t disk_index,
+                                                      uint64_t min_size_bytes) {
+  if (Status status = check_disk_size(min_size_bytes); !status) co_return forward_error(status);
+  if (Status status = check_accepted(); !status) co_return forward_error(status);
   const size_t last_index =
       std::min(disks_.size(), kFirstDataDiskIndex + kMaxDataDisksPerShelf - 1);
   if (disk_index < kFirstDataDiskIndex || disk_index > last_index) {
@@ -173,19 +264,69 @@ Task<Result<proto::ShelfState>> DiskSet::install_disk(uint32_t disk_index) {
   }
   record_probe("shelf.disk_installed");
   session_token_.reset();  // The owner learns of the disk when it reserves again.
-  if (disk_index == disks_.size()) {
-    disks_.emplace_back();
-  } else {
-    co_await disks_[disk_index]->wait_until_idle();
+  ShelfDiskConfig config = make_disk_config(pool_, shelf_index_, disk_index);
+  for (const auto& disk : std::span(disks_).subspan(kFirstDataDiskIndex)) {
+    if (disk->get_status()) min_size_bytes = std::max(min_size_bytes, disk->get_size());
   }
-  std::unique_ptr<ShelfDisk>& disk = disks_[disk_index];
-  disk.reset();  // Releases the lock on the file.
-  const ShelfDiskConfig config = make_disk_config(pool_, shelf_index_, disk_index);
-  disk = std::make_unique<ShelfDisk>(
-      runtime_, config, runtime_.open_disk_file(config.path, kDiskLabelSize + config.size_bytes));
-  co_await disk->load_label();
-  co_await disk->assign_new_id();
+  config.size_bytes = std::max(config.size_bytes, min_size_bytes);
+  if (disk_index < disks_.size()) {
+    co_await disks_[disk_index]->wait_until_idle();
+    disks_[disk_index].reset();  // Releases the lock on the file.
+  } else {
+    disks_.emplace_back();
+  }
+  disks_[disk_index] =
+      make_disk(config, runtime_.open_disk_file(config.path, kDiskLabelSize + config.size_bytes));
+  ShelfDisk& disk = *disks_[disk_index];
+  co_await disk.load_label();
+  disk.set_membership_status(check_membership(disk));
+  co_await disk.assign_new_id();
+  if (disk.get_status() && disk.get_size() < min_size_bytes) {
+    const Status status = co_await disk.grow(min_size_bytes);
+    if (!status) co_return forward_error(status);
+  }
   co_return get_state();
+}
+
+Task<Result<proto::ShelfState>> DiskSet::grow_disks(uint64_t size_bytes) {
+  Status status = check_disk_size(size_bytes);
+  if (status) status = check_accepted();
+  bool has_grown = false;
+  for (size_t index = kFirstDataDiskIndex; status && index < disks_.size(); ++index) {
+    ShelfDisk& disk = *disks_[index];
+    if (!disk.get_status()) continue;
+    has_grown = has_grown || disk.get_size() < size_bytes;
+    status = co_await disk.grow(size_bytes);
+  }
+  if (has_grown) session_token_.reset();  // The owner learns the sizes when it reserves again.
+  if (!status) co_return forward_error(status);
+  co_return get_state();
+}
+
+Task<Status> DiskSet::assign_membership(proto::Membership membership) {
+  *identity_.mutable_membership() = membership;
+  const ShelfDisk::LabelChange assign = [&](proto::DiskLabel& label) {
+    *label.mutable_membership() = membership;
+    if (label.disk_uuid().empty()) label.set_disk_uuid(runtime_.generate_uuid().to_bytes());
+  };
+  std::vector<Task<>> label_writes;
+  for (const auto& disk : disks_) {
+    if (!disk->get_status() || is_same_membership(disk->get_label().membership(), membership)) {
+      continue;
+    }
+    label_writes.push_back(disk->write_label(assign));
+  }
+  const auto count_failed_disks = [this] {
+    return std::ranges::count_if(disks_, [](const auto& disk) { return !disk->get_status(); });
+  };
+  const auto failed_count = count_failed_disks();
+  for (const Task<>& label_write : label_writes) co_await label_write;
+  if (count_failed_disks() > failed_count) session_token_.reset();
+  co_return get_mailbox_status();
+}
+
+void DiskSet::start_verification() {
+  for (const auto& disk : disks_) disk->start_verification();
 }
 
 Task<> DiskSet::retry_failed_disks() {
@@ -193,8 +334,9 @@ Task<> DiskSet::retry_failed_disks() {
     if (!session_token_) break;
     ShelfDisk& disk = *disks_[index];
     co_await disk.load_label();
+    disk.set_membership_status(check_membership(disk));
     if (disk.get_label().reservation().epoch() <= reservation_.epoch()) {
-      co_await disk.write_label(reservation_);
+      co_await write_reservation(disk);
     }
     if (!disk.get_status()) continue;
     record_probe("shelf.failed_disk_recovered");

@@ -2,6 +2,7 @@
 
 #include "config/cluster_config.h"
 #include "protocol/shelf_protocol.h"
+#include "shelf/server/log_disk_tracker.h"
 #include "shelf/server/shelf_disk.h"
 
 namespace pairstore {
@@ -30,7 +31,14 @@ class DiskSet {
   Task<Status> write_mailbox(std::string record);
 
   // Implements ShelfOpcode::kInstallDisk.
-  Task<Result<proto::ShelfState>> install_disk(uint32_t disk_index);
+  Task<Result<proto::ShelfState>> install_disk(uint32_t disk_index, uint64_t min_size_bytes);
+  // Implements ShelfOpcode::kGrowDisks.
+  Task<Result<proto::ShelfState>> grow_disks(uint64_t size_bytes);
+  // Implements ShelfOpcode::kAssignMembership.
+  Task<Status> assign_membership(proto::Membership membership);
+  // Starts to check that no disk file has been overwritten or replaced. If one has, invalidates the
+  // session token.
+  void start_verification();
   // Writes the label of each disk that the last reservation reported as failed. If one works again,
   // invalidates the session token, so that the owner reserves again and learns of it.
   Task<> retry_failed_disks();
@@ -38,6 +46,8 @@ class DiskSet {
   // The fence. Call it immediately before request's I/O starts.
   [[nodiscard]] Status check_session(const ShelfRequest& request) const;
   Status record_heartbeat();
+  // Call for each write to the log disk.
+  void record_log_write() { log_tracker_.record_write(); }
   // An error if any disk is stalled.
   [[nodiscard]] Status check_progress() const;
   // Returns the log disk or a data disk, if it is working.
@@ -50,6 +60,13 @@ class DiskSet {
   [[nodiscard]] Status get_mailbox_status() const;
   [[nodiscard]] Status check_new_reservation(const proto::Reservation& reservation) const;
   [[nodiscard]] std::unexpected<Error> make_conflict_error(Epoch requested_epoch) const;
+  // Fails while the disks could be those of another installation, and so must not be written.
+  [[nodiscard]] Status check_accepted() const;
+  [[nodiscard]] Status check_membership(const ShelfDisk& disk) const;
+  std::unique_ptr<ShelfDisk> make_disk(ShelfDiskConfig config,
+                                       Result<std::unique_ptr<DiskFile>> file);
+  void check_memberships();
+  Task<> write_reservation(ShelfDisk& disk);
   Task<> load_labels();
   Task<Status> load_record();
 
@@ -57,6 +74,9 @@ class DiskSet {
   PoolLocator pool_;
   size_t shelf_index_ = 0;
   std::vector<std::unique_ptr<ShelfDisk>> disks_;
+  LogDiskTracker log_tracker_;
+  proto::ShelfIdentity identity_;  // Of the last accepted reservation.
+  bool is_accepted_ = false;
   proto::Reservation reservation_;
   std::optional<uint64_t> session_token_;    // Empty until a reserve has completed.
   std::vector<size_t> failed_disk_indexes_;  // As reported with session_token_.

@@ -19,8 +19,14 @@ class MonitoredDiskFile final : public DiskFile {
   void write(uint64_t offset, ByteSpan data, Durability durability,
              Callback<Status> on_complete) override;
   void sync(Callback<Status> on_complete) override;
+  void allocate_space() override { file_->allocate_space(); }
+  Status extend(uint64_t size_bytes, DiskAllocation allocation) override {
+    return file_->extend(size_bytes, allocation);
+  }
+  [[nodiscard]] Status check_intact() const override { return file_->check_intact(); }
 
   void clear_write_failure() { write_status_ = {}; }
+  [[nodiscard]] bool is_idle() const { return outstanding_count_ == 0; }
   Task<bool> wait_until_idle();
   // How long I/O has been outstanding without a completion.
   [[nodiscard]] Duration get_stall_time() const;

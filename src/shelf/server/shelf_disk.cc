@@ -3,6 +3,7 @@
 #include "base/logger.h"
 #include "base/test_hooks.h"
 #include "protocol/frame.h"
+#include "protocol/shelf_protocol.h"
 
 namespace pairstore {
 namespace {
@@ -14,17 +15,24 @@ constexpr uint64_t kEmptyCheckSize = 256 * kKiB;
 }  // namespace
 
 ShelfDisk::ShelfDisk(Runtime& runtime, ShelfDiskConfig config,
-                     Result<std::unique_ptr<DiskFile>> file)
-    : runtime_(runtime), config_(std::move(config)), label_slots_(kLabelMagic, kBlockSize) {
+                     Result<std::unique_ptr<DiskFile>> file, Callback<> on_file_change)
+    : runtime_(runtime),
+      config_(std::move(config)),
+      on_file_change_(std::move(on_file_change)),
+      label_slots_(kLabelMagic, kBlockSize),
+      label_condition_(runtime) {
   if (!file) {
     set_status(forward_error(file));
     return;
   }
   file_.emplace(runtime, std::move(*file));
-  if (file_->get_size() != kDiskLabelSize + config_.size_bytes) {
-    set_status(
-        make_content_error(fmt::format("its size is {} bytes, but the cluster file needs {}",
-                                       file_->get_size(), kDiskLabelSize + config_.size_bytes)));
+  const uint64_t file_size = file_->get_size();
+  const bool is_size_possible = config_.disk_index < kFirstDataDiskIndex
+                                    ? file_size == kDiskLabelSize + config_.size_bytes
+                                    : file_size >= kEmptyCheckSize && file_size % kBlockSize == 0;
+  if (!is_size_possible) {
+    set_status(make_content_error(fmt::format("its size is {} bytes, but the cluster file needs {}",
+                                              file_size, kDiskLabelSize + config_.size_bytes)));
   }
 }
 
@@ -49,17 +57,31 @@ Task<Status> ShelfDisk::read_or_create_label() {
   if (!file_prefix) co_return forward_error(file_prefix);
   auto label = parse_label(*file_prefix);
   if (!label) co_return forward_error(label);
-  if (label->disk_id() != 0) {
-    label_ = std::move(*label);
-    co_return Status();
-  }
+  if (Status status = check_size(*label); !status) co_return status;
+  if (label->disk_id() == 0) co_return co_await create_label();
+  label_ = std::move(*label);
+  co_return Status();
+}
 
+Task<Status> ShelfDisk::create_label() {
   record_probe("shelf.empty_disk_labelled");
-  label->set_pool(config_.pool_name);
-  label->set_shelf(config_.shelf_name);
-  label->set_disk_index(config_.disk_index);
-  label->set_disk_id(runtime_.generate_random() | 1U);
-  co_return co_await store_label(std::move(*label));
+  const Status status = file_->extend(kDiskLabelSize + config_.size_bytes, config_.allocation);
+  if (!status) co_return status;
+  if (config_.disk_index == kLogDiskIndex) allocate_space();
+  proto::DiskLabel label;
+  label.set_pool(config_.pool_name);
+  label.set_shelf(config_.shelf_name);
+  label.set_disk_index(config_.disk_index);
+  label.set_disk_id(runtime_.generate_random() | 1U);
+  label.set_disk_uuid(runtime_.generate_uuid().to_bytes());
+  label.set_size_bytes(get_size());
+  co_return co_await store_label(std::move(label));
+}
+
+Status ShelfDisk::check_size(const proto::DiskLabel& label) const {
+  if (get_size() >= label.size_bytes()) return {};
+  return make_content_error(fmt::format("its size is {} bytes, but its label needs {}",
+                                        file_->get_size(), kDiskLabelSize + label.size_bytes()));
 }
 
 Result<proto::DiskLabel> ShelfDisk::parse_label(ByteSpan file_prefix) {
@@ -79,20 +101,94 @@ Result<proto::DiskLabel> ShelfDisk::parse_label(ByteSpan file_prefix) {
   return std::move(*label);
 }
 
-Task<> ShelfDisk::write_label(proto::Reservation reservation) {
-  if (!is_label_loaded()) co_return;
-  proto::DiskLabel label = label_;
-  *label.mutable_reservation() = std::move(reservation);
-  Status status = co_await store_label(std::move(label));
-  set_status(std::move(status));
+Task<> ShelfDisk::write_label(LabelChange change) {
+  if (!is_label_loaded() || !membership_status_) co_return;
+  Status status = co_await update_label(std::move(change));
+  if (is_label_loaded()) set_status(std::move(status));
 }
 
 Task<> ShelfDisk::assign_new_id() {
-  if (!is_label_loaded()) co_return;
-  proto::DiskLabel label = label_;
-  label.set_disk_id(runtime_.generate_random() | 1U);
-  Status status = co_await store_label(std::move(label));
-  set_status(std::move(status));
+  const uint64_t disk_id = runtime_.generate_random() | 1U;
+  return write_label([this, disk_id](proto::DiskLabel& label) {
+    label.set_disk_id(disk_id);
+    // A label without a UUID is accepted only under an ID that the pool knows.
+    if (label.disk_uuid().empty()) label.set_disk_uuid(runtime_.generate_uuid().to_bytes());
+  });
+}
+
+Task<Status> ShelfDisk::grow(uint64_t size_bytes) {
+  const Status status = file_->extend(kDiskLabelSize + size_bytes, config_.allocation);
+  if (!status) co_return status;
+  const LabelChange set_size = [this](proto::DiskLabel& label) {
+    label.set_size_bytes(get_size());
+  };
+  co_await write_label(set_size);
+  co_return get_status();
+}
+
+Task<Result<uint64_t>> ShelfDisk::advance_write_generation(LabelChange change) {
+  const LabelChange advance = [&change](proto::DiskLabel& label) {
+    label.set_write_generation(label.write_generation() + 1);
+    if (change) change(label);
+  };
+  const Status status = co_await update_label(advance);
+  if (!status) co_return forward_error(status);
+  co_return label_.write_generation();
+}
+
+Task<Status> ShelfDisk::update_label(LabelChange change) {
+  ++label_update_count_;
+  while (is_updating_label_) co_await label_condition_.wait();
+  is_updating_label_ = true;
+  Status status = co_await verify_label();
+  if (status && change) {
+    proto::DiskLabel label = label_;
+    change(label);
+    status = co_await store_label(std::move(label));
+  }
+  is_updating_label_ = false;
+  --label_update_count_;
+  label_condition_.notify_all();
+  co_return status;
+}
+
+// Writing the label would erase the only evidence that another copy was written over the open file.
+Task<Status> ShelfDisk::verify_label() {
+  if (!is_label_loaded() || !membership_status_) co_return get_status();
+  Completion<Result<ByteSpan>> completion;
+  file_->read(0, kDiskLabelSize, completion.make_callback());
+  const Result<ByteSpan> slots = co_await completion;
+  if (!slots) co_return Status();  // Writes may still work.
+  const auto value = SlotPair(kLabelMagic, kBlockSize).load_value(*slots);
+  const auto stored =
+      parse_message<proto::DiskLabel>(value.value_or(std::nullopt).value_or(ByteSpan()));
+  // A failed write may have landed, so the stored label can be the newer one.
+  if (stored && stored->disk_id() == label_.disk_id() &&
+      stored->write_generation() >= label_.write_generation()) {
+    co_return Status();
+  }
+  record_probe("shelf.disk_overwritten");
+  label_.Clear();
+  set_status(make_error(ErrorCode::kIoError, "{} was overwritten while it was open", config_.path));
+  on_file_change_();
+  co_return status_;
+}
+
+void ShelfDisk::start_verification() {
+  // The completion of a read would hide that another operation is stalled.
+  if (status_ && is_label_loaded() && label_update_count_ == 0 && file_->is_idle()) {
+    background_tasks_.add_task(run_verification());
+  }
+}
+
+Task<> ShelfDisk::run_verification() {
+  if (Status status = file_->check_intact(); !status) {
+    set_status(std::move(status));
+    on_file_change_();
+    co_return;
+  }
+  const LabelChange no_change;
+  std::ignore = co_await update_label(no_change);
 }
 
 Task<Status> ShelfDisk::store_label(proto::DiskLabel label) {
@@ -116,7 +212,24 @@ void ShelfDisk::write(uint64_t offset, ByteSpan data, Durability durability,
   file_->write(kDiskLabelSize + offset, data, durability, std::move(on_complete));
 }
 
-void ShelfDisk::sync(Callback<Status> on_complete) { file_->sync(std::move(on_complete)); }
+void ShelfDisk::sync(Callback<Result<uint64_t>> on_complete) {
+  background_tasks_.add_task(run_sync(std::move(on_complete)));
+}
+
+// Nobody relies on the new generation unless both operations succeed, so they run concurrently.
+Task<> ShelfDisk::run_sync(Callback<Result<uint64_t>> on_complete) {
+  Completion<Status> completion;
+  file_->sync(completion.make_callback());
+  const Task<Result<uint64_t>> label_write = advance_write_generation();
+  const Status status = co_await completion;
+  Result<uint64_t> generation = co_await label_write;
+  if (!status) generation = forward_error(status);
+  on_complete(std::move(generation));
+}
+
+void ShelfDisk::allocate_space() {
+  if (!std::exchange(is_space_allocated_, true)) file_->allocate_space();
+}
 
 void ShelfDisk::clear_write_failure() {
   if (file_) file_->clear_write_failure();
@@ -124,15 +237,31 @@ void ShelfDisk::clear_write_failure() {
 
 Task<> ShelfDisk::wait_until_idle() {
   if (file_) co_await file_->wait_until_idle();
+  while (label_update_count_ > 0) co_await label_condition_.wait();
 }
 
-Status ShelfDisk::get_status() const { return status_ ? check_progress() : status_; }
+Status ShelfDisk::get_status() const {
+  if (!status_) return status_;
+  return membership_status_ ? check_progress() : membership_status_;
+}
+
+uint64_t ShelfDisk::get_size() const {
+  return file_ && file_->get_size() > kDiskLabelSize ? file_->get_size() - kDiskLabelSize : 0;
+}
 
 Status ShelfDisk::check_progress() const {
   if (!file_ || file_->get_stall_time() <= config_.stall_timeout) return {};
   record_probe("shelf.disk_stalled");
   return make_error(ErrorCode::kUnavailable, "{} has completed no I/O for {:.1f} s", config_.path,
                     to_seconds(file_->get_stall_time()));
+}
+
+void ShelfDisk::set_membership_status(Status status) {
+  if (membership_status_ && !status) {
+    record_probe("shelf.foreign_disk");
+    Logger(config_.shelf_name).log_error("disk refused: {}", status.error().message);
+  }
+  membership_status_ = std::move(status);
 }
 
 void ShelfDisk::set_status(Status status) {

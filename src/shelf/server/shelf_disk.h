@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/task_set.h"
 #include "protocol/shelf_label.pb.h"
 #include "runtime/runtime.h"
 #include "shelf/server/monitored_disk_file.h"
@@ -15,27 +16,45 @@ struct ShelfDiskConfig {
   std::string pool_name;
   std::string shelf_name;
   uint32_t disk_index = 0;
-  uint64_t size_bytes = 0;  // Without the label.
+  // Without the label. A labelled data disk keeps the size that it has.
+  uint64_t size_bytes = 0;
+  DiskAllocation allocation = DiskAllocation::kSparse;
   Duration stall_timeout{};
 };
 
 // A disk file and its label. Offsets count from the end of the label.
 class ShelfDisk {
  public:
-  ShelfDisk(Runtime& runtime, ShelfDiskConfig config, Result<std::unique_ptr<DiskFile>> file);
+  using LabelChange = std::function<void(proto::DiskLabel&)>;
+
+  // on_file_change is called if the file turns out to be overwritten or replaced while it is open.
+  ShelfDisk(Runtime& runtime, ShelfDiskConfig config, Result<std::unique_ptr<DiskFile>> file,
+            Callback<> on_file_change);
 
   // Reads the label, or labels an empty disk. Sets the status. Calling it again has an effect only
-  // after an I/O error.
+  // after an I/O error or on_file_change.
   Task<> load_label();
-  // Sets the status. Does nothing unless the label is loaded, so a foreign file is never written.
-  Task<> write_label(proto::Reservation reservation);
-  // The same for a new disk ID, which makes the owner rebuild the disk's contents.
+  // Sets the status. Does nothing unless the label is loaded and accepted, so a foreign file is
+  // never written.
+  Task<> write_label(LabelChange change);
+  // Gives the disk a new ID, which makes the owner rebuild its contents. Sets the status.
   Task<> assign_new_id();
+  // Extends the disk unless it has size_bytes already. Requires a working disk.
+  Task<Status> grow(uint64_t size_bytes);
+  // Unless status is a success, the disk counts as failed until the next call.
+  void set_membership_status(Status status);
+  // Starts to check that the file is still the one that was opened and written.
+  void start_verification();
 
-  // These three require a loaded label.
+  // read, write, sync and allocate_space require a working disk.
   void read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete);
   void write(uint64_t offset, ByteSpan data, Durability durability, Callback<Status> on_complete);
-  void sync(Callback<Status> on_complete);
+  // Also advances the label's write generation, and passes it to on_complete.
+  void sync(Callback<Result<uint64_t>> on_complete);
+  // Advances the label's write generation and applies change. A failure leaves the disk in service.
+  Task<Result<uint64_t>> advance_write_generation(LabelChange change = nullptr);
+  // See DiskFile. Only the first call has an effect.
+  void allocate_space();
 
   // See MonitoredDiskFile.
   void clear_write_failure();
@@ -45,25 +64,40 @@ class ShelfDisk {
   [[nodiscard]] Status get_status() const;
   [[nodiscard]] Status check_progress() const;
   [[nodiscard]] const ShelfDiskConfig& get_config() const { return config_; }
+  [[nodiscard]] uint64_t get_size() const;
+  [[nodiscard]] bool is_label_loaded() const { return label_.disk_id() != 0; }
   // Empty until the label is loaded.
   [[nodiscard]] const proto::DiskLabel& get_label() const { return label_; }
   // Adds the path and the operator's next step to a problem with the file's content.
   [[nodiscard]] std::unexpected<Error> make_content_error(std::string_view problem) const;
 
  private:
-  [[nodiscard]] bool is_label_loaded() const { return label_.disk_id() != 0; }
   Task<Status> read_or_create_label();
+  Task<Status> create_label();
   // Returns an empty label for an empty disk.
   Result<proto::DiskLabel> parse_label(ByteSpan file_prefix);
+  [[nodiscard]] Status check_size(const proto::DiskLabel& label) const;
+  // Verifies the stored label, and then writes it with change applied, unless change is null.
+  Task<Status> update_label(LabelChange change);
+  Task<Status> verify_label();
   Task<Status> store_label(proto::DiskLabel label);
+  Task<> run_sync(Callback<Result<uint64_t>> on_complete);
+  Task<> run_verification();
   void set_status(Status status);
 
   Runtime& runtime_;
   ShelfDiskConfig config_;
+  Callback<> on_file_change_;
   std::optional<MonitoredDiskFile> file_;  // Empty if the file could not be opened.
   SlotPair label_slots_;
   proto::DiskLabel label_;
   Status status_;
+  Status membership_status_;
+  bool is_space_allocated_ = false;
+  bool is_updating_label_ = false;
+  size_t label_update_count_ = 0;  // Running and waiting.
+  Condition label_condition_;
+  TaskSet background_tasks_;
 };
 
 }  // namespace pairstore

@@ -10,7 +10,7 @@
 namespace pairstore {
 namespace {
 
-Status check_range(const ShelfDiskConfig& disk, uint64_t offset, uint64_t length) {
+Status check_range(const ShelfDisk& disk, uint64_t offset, uint64_t length) {
   if (offset % kBlockSize != 0 || length % kBlockSize != 0 || length == 0 ||
       length > kMaxDiskTransferSize) {
     return make_error(
@@ -18,9 +18,9 @@ Status check_range(const ShelfDiskConfig& disk, uint64_t offset, uint64_t length
         "offset {0} and length {1} must be multiples of {2}, with a length from {2} to {3}", offset,
         length, kBlockSize, kMaxDiskTransferSize);
   }
-  if (offset > disk.size_bytes || length > disk.size_bytes - offset) {
+  if (offset > disk.get_size() || length > disk.get_size() - offset) {
     return make_error(ErrorCode::kOutOfRange, "{} bytes at offset {} exceed the {} bytes of {}",
-                      length, offset, disk.size_bytes, disk.path);
+                      length, offset, disk.get_size(), disk.get_config().path);
   }
   return {};
 }
@@ -44,6 +44,7 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
     if (!listener) return forward_error(listener);
     listener_ = std::move(*listener);
     disk_retry_timer_.emplace(runtime_, pool.get_settings().detection.shelf_timeout, [this] {
+      disks_.start_verification();
       is_disk_retry_due_ = true;
       control_condition_.notify_all();
     });
@@ -97,6 +98,8 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
       case ShelfOpcode::kReserve:
       case ShelfOpcode::kWriteMailbox:
       case ShelfOpcode::kInstallDisk:
+      case ShelfOpcode::kAssignMembership:
+      case ShelfOpcode::kGrowDisks:
         control_queue_.push_back({request, copy_bytes(payload)});
         control_condition_.notify_all();
         return;
@@ -125,24 +128,26 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
     const auto found_disk = disks_.find_disk(request.disk_index);
     if (!found_disk) return forward_error(found_disk);
     ShelfDisk& disk = **found_disk;
-    const auto on_status = std::bind_front(&PoolShelfServer::send_status, this, request);
     if (request.opcode == ShelfOpcode::kSync) {
-      disk.sync(on_status);
+      disk.sync([this, request](const Result<uint64_t>& generation) {
+        send_reply(request, generation ? Result<ByteSpan>(view_struct_bytes(*generation))
+                                       : forward_error(generation));
+      });
       return {};
     }
     const bool is_read = request.opcode == ShelfOpcode::kRead;
     const size_t length = is_read ? request.length : payload.size();
-    if (auto status = check_range(disk.get_config(), request.offset, length); !status)
-      return status;
+    if (auto status = check_range(disk, request.offset, length); !status) return status;
     (is_read ? statistics_.read_bytes : statistics_.written_bytes) += length;
     if (is_read) {
       disk.read(request.offset, length,
                 std::bind_front(&PoolShelfServer::send_reply, this, request));
     } else {
       const bool is_durable = request.opcode == ShelfOpcode::kWriteDurable;
+      if (request.disk_index == kLogDiskIndex) disks_.record_log_write();
       report_shelf_write(request.epoch);
       disk.write(request.offset, payload, is_durable ? Durability::kDurable : Durability::kVolatile,
-                 on_status);
+                 std::bind_front(&PoolShelfServer::send_status, this, request));
     }
     return {};
   }
@@ -166,21 +171,37 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
     }
   }
 
-  // Returns an empty state, which encodes to no bytes, for kWriteMailbox.
+  // Returns an empty state, which encodes to no bytes, for kWriteMailbox and kAssignMembership.
   Task<Result<proto::ShelfState>> execute_control_request(ShelfRequest request, ByteSpan payload) {
     Status status = co_await disks_.recover_state();
     if (!status) co_return forward_error(status);
     if (request.opcode == ShelfOpcode::kInspect) co_return disks_.get_state();
     if (request.opcode == ShelfOpcode::kReserve) co_return co_await reserve_disks(payload);
-    if (request.opcode == ShelfOpcode::kInstallDisk) {
-      co_return co_await disks_.install_disk(request.disk_index);
+    if (request.opcode == ShelfOpcode::kGrowDisks) {
+      co_return co_await disks_.grow_disks(request.offset);
     }
-    status = disks_.check_session(request);
+    const bool is_installation = request.opcode == ShelfOpcode::kInstallDisk;
+    if (!is_installation || request.epoch != 0) status = disks_.check_session(request);
     if (!status) co_return forward_error(status);
-    report_shelf_write(request.epoch);
-    status = co_await disks_.write_mailbox(std::string(view_as_text(payload)));
+    if (is_installation) co_return co_await disks_.install_disk(request.disk_index, request.offset);
+    if (request.opcode == ShelfOpcode::kAssignMembership) {
+      status = co_await assign_membership(payload);
+    } else {
+      report_shelf_write(request.epoch);
+      status = co_await disks_.write_mailbox(std::string(view_as_text(payload)));
+    }
     if (!status) co_return forward_error(status);
     co_return proto::ShelfState();
+  }
+
+  Task<Status> assign_membership(ByteSpan payload) {
+    constexpr size_t kMaxMembershipSize = 64;
+    const auto membership = parse_message<proto::Membership>(payload);
+    if (!membership || membership->pool_uuid().empty() || payload.size() > kMaxMembershipSize) {
+      co_return make_error(ErrorCode::kInvalidArgument, "payload of {} bytes is not a membership",
+                           payload.size());
+    }
+    co_return co_await disks_.assign_membership(*membership);
   }
 
   Task<Result<proto::ShelfState>> reserve_disks(ByteSpan payload) {

@@ -10,11 +10,12 @@ constexpr size_t kMaxOutstandingReadBytes = 2 * kMiB;
 }  // namespace
 
 DiskQueue::DiskQueue(Clock& clock, DiskArray& disks, DiskAddress address, DiskLatencies& latencies,
-                     Callback<> on_tick)
+                     Callback<> on_tick, Callback<> on_sync)
     : disks_(disks),
       address_(address),
       latencies_(latencies),
       on_tick_(std::move(on_tick)),
+      on_sync_(std::move(on_sync)),
       tick_timer_(clock.create_timer([this] { handle_tick(); })) {}
 
 void DiskQueue::read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete) {
@@ -88,7 +89,10 @@ bool DiskQueue::overlaps_outstanding_write(uint64_t offset, size_t length) const
 void DiskQueue::sync(Callback<Status> on_complete) {
   disks_.sync(address_,
               track_write([this, on_complete = std::move(on_complete)](Status status) mutable {
-                if (status) clear_write_errors();
+                if (status) {
+                  clear_write_errors();
+                  on_sync_();
+                }
                 on_complete(std::move(status));
               }));
 }

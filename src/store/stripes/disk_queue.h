@@ -27,8 +27,9 @@ struct DiskLatencies {
 class DiskQueue {
  public:
   // on_tick runs every kTickInterval while operations are outstanding, and once afterwards.
+  // on_sync runs after each successful sync, before that sync's callback.
   DiskQueue(Clock& clock, DiskArray& disks, DiskAddress address, DiskLatencies& latencies,
-            Callback<> on_tick);
+            Callback<> on_tick, Callback<> on_sync);
 
   void read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete);
   // A write that overlaps an outstanding one starts after it, so an abandoned write cannot land on
@@ -81,6 +82,7 @@ class DiskQueue {
   DiskAddress address_;
   DiskLatencies& latencies_;
   Callback<> on_tick_;
+  Callback<> on_sync_;
   std::unique_ptr<Timer> tick_timer_;
   Duration busy_time_{};  // The sum of all ticks with outstanding operations.
   Duration inactivity_{};

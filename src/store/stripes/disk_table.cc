@@ -22,8 +22,8 @@ DiskTable::DiskTable(StoreEnvironment& environment, Callback<> on_health_change)
         on_health_change_();
       })) {}
 
-void DiskTable::restore_records(std::span<const DiskRecord> records, size_t columns_per_shelf) {
-  columns_per_shelf_ = columns_per_shelf;
+void DiskTable::restore_records(std::span<const DiskRecord> records, const Geometry& geometry) {
+  geometry_ = geometry;
   const size_t configured_count = environment_.pool.get_pool().data_disks_per_shelf * kShelfCount;
   while (disks_.size() < std::max(records.size(), configured_count)) add_slot();
   for (size_t disk_index = 0; disk_index < records.size(); ++disk_index) {
@@ -38,7 +38,8 @@ void DiskTable::add_slot() {
     PAIRSTORE_CHECK(disk_index < kMaxDiskCount);
     disks_.emplace_back(
         new Disk{.queue = {environment_.runtime, environment_.disks, get_disk_address(disk_index),
-                           latencies_, [this, disk_index] { handle_tick(disk_index); }}});
+                           latencies_, [this, disk_index] { handle_tick(disk_index); },
+                           [this, disk_index] { record_sync(disk_index); }}});
   }
 }
 
@@ -68,7 +69,11 @@ void DiskTable::refresh_state(size_t disk_index) {
   const bool is_replaced = disk.state.disk_id != disk.record.disk_id;
   const bool is_rolled_back =
       disk.state.has_lost_writes && !(previous.is_available && previous.has_lost_writes);
-  if (!is_replaced && !is_rolled_back) return;
+  disk.is_too_small = disk.state.size_bytes < geometry_.get_disk_size();
+  if (!is_replaced && !is_rolled_back) {
+    if (!previous.is_available) check_write_generation(disk_index);
+    return;
+  }
   if (disk.record.disk_id != 0) {
     record_probe(is_replaced ? "stripes.disk_replaced" : "stripes.disk_rolled_back");
     environment_.logger.log_warning("disk {} {}; its contents will be rebuilt",
@@ -79,8 +84,36 @@ void DiskTable::refresh_state(size_t disk_index) {
     disk.record = {.disk_id = disk.state.disk_id};
     disk.is_suspended = false;
   }
+  disk.is_rolled_back = false;
+  disk.record.write_generation = 0;
   disk.record.invalidation_generation = ++generation_;
   disk.queue.record_failure();
+}
+
+void DiskTable::check_write_generation(size_t disk_index) {
+  Disk& disk = *disks_[disk_index];
+  const bool is_rolled_back = disk.state.write_generation < disk.record.write_generation &&
+                              !is_mutation_enabled("data-disk-generation");
+  if (std::exchange(disk.is_rolled_back, is_rolled_back) || !is_rolled_back) return;
+  record_probe("stripes.disk_generation_outdated");
+  environment_.logger.log_error(
+      "disk {} was rolled back: its write generation is {}, expected at least {}",
+      get_disk_name(disk_index), disk.state.write_generation, disk.record.write_generation);
+}
+
+void DiskTable::record_sync(size_t disk_index) {
+  DiskRecord& record = disks_[disk_index]->record;
+  const DiskState state = environment_.disks.get_disk_state(get_disk_address(disk_index));
+  if (state.disk_id != record.disk_id) return;
+  record.write_generation = std::max(record.write_generation, state.write_generation);
+}
+
+uint64_t DiskTable::get_min_disk_size() const {
+  uint64_t size_bytes = UINT64_MAX;
+  for (const auto& disk : disks_) {
+    size_bytes = std::min(size_bytes, disk->is_usable() ? disk->state.size_bytes : 0);
+  }
+  return size_bytes;
 }
 
 std::string DiskTable::get_disk_name(size_t disk_index) const {
@@ -99,11 +132,12 @@ bool DiskTable::has_write_quorum(const DiskMask& disks) const {
   std::array<size_t, kShelfCount> shelf_column_counts{};
   size_t column_count = 0;
   for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
-    if (disks[disk_index] && shelf_column_counts[disk_index % kShelfCount]++ < columns_per_shelf_) {
+    if (disks[disk_index] &&
+        shelf_column_counts[disk_index % kShelfCount]++ < geometry_.columns_per_shelf) {
       ++column_count;
     }
   }
-  return column_count >= kShelfMajority * columns_per_shelf_;
+  return column_count >= kShelfMajority * geometry_.columns_per_shelf;
 }
 
 void DiskTable::handle_tick(size_t disk_index) {

@@ -4,6 +4,7 @@
 
 #include "store/store.h"
 #include "store/stripes/disk_queue.h"
+#include "store/stripes/geometry.h"
 
 namespace pairstore::stripes {
 
@@ -25,8 +26,9 @@ struct DiskRecord {
   uint64_t disk_id = 0;                  // 0 until the disk is first seen.
   uint32_t invalidation_generation = 0;  // In which its contents were last declared missing.
   uint32_t is_failed = 0;                // Set by an operator, until the disk is replaced.
+  uint64_t write_generation = 0;         // After its last sync.
 };
-static_assert(FixedLayout<DiskRecord> && sizeof(DiskRecord) == 16);
+static_assert(FixedLayout<DiskRecord> && sizeof(DiskRecord) == 24);
 
 struct Disk {
   DiskQueue queue;
@@ -36,10 +38,20 @@ struct Disk {
   bool is_stalled = false;
   // Checkpoints leave the disk out for a while, because its writes keep failing.
   bool is_suspended = false;
+  // The disk lacks synced writes. It is only read, so that it stays as it is until the other disks
+  // can rebuild it, or the right file is back.
+  bool is_rolled_back = false;
+  // The disk is smaller than the pool's geometry, and is treated likewise.
+  bool is_too_small = false;
   uint64_t repaired_block_count = 0;
 
   [[nodiscard]] bool is_in_service() const { return state.is_available && record.is_failed == 0; }
-  [[nodiscard]] bool is_usable() const { return is_in_service() && !is_stalled && !is_suspended; }
+  [[nodiscard]] bool needs_reinstallation() const {
+    return is_in_service() && (is_rolled_back || is_too_small);
+  }
+  [[nodiscard]] bool is_usable() const {
+    return is_in_service() && !is_stalled && !is_suspended && !needs_reinstallation();
+  }
   [[nodiscard]] bool is_responsive() const { return is_usable() && !queue.is_lagging(); }
 };
 
@@ -49,7 +61,8 @@ class DiskTable {
   // on_health_change runs from the event loop after is_stalled or is_suspended has changed.
   DiskTable(StoreEnvironment& environment, Callback<> on_health_change);
 
-  void restore_records(std::span<const DiskRecord> records, size_t columns_per_shelf);
+  void restore_records(std::span<const DiskRecord> records, const Geometry& geometry);
+  void set_geometry(const Geometry& geometry) { geometry_ = geometry; }
   // Reads the DiskArray's states. Adds new disks, and invalidates replaced and rolled-back ones.
   void refresh_states();
 
@@ -58,6 +71,8 @@ class DiskTable {
   [[nodiscard]] std::string get_disk_name(size_t disk_index) const;
   // Increases whenever a disk is invalidated.
   [[nodiscard]] uint32_t get_generation() const { return generation_; }
+  // Returns the size of the smallest disk, or 0 if a disk is not usable.
+  [[nodiscard]] uint64_t get_min_disk_size() const;
   [[nodiscard]] DiskMask get_usable_disks() const;
   // True if the disks can hold all data columns of a full-width segment.
   [[nodiscard]] bool has_write_quorum(const DiskMask& disks) const;
@@ -66,6 +81,8 @@ class DiskTable {
   void add_slot();
   [[nodiscard]] bool is_next_slot_occupied() const;
   void refresh_state(size_t disk_index);
+  void check_write_generation(size_t disk_index);
+  void record_sync(size_t disk_index);
   void handle_tick(size_t disk_index);
   void mark_silent_disks_stalled(size_t shelf_index);
   void suspend_disk(size_t disk_index);
@@ -74,7 +91,7 @@ class DiskTable {
   StoreEnvironment& environment_;
   Callback<> on_health_change_;
   DiskLatencies latencies_;
-  size_t columns_per_shelf_ = 0;
+  Geometry geometry_;
   uint32_t generation_ = 0;
   std::vector<std::unique_ptr<Disk>> disks_;
   std::unique_ptr<Timer> suspension_timer_;

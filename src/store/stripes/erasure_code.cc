@@ -5,14 +5,16 @@
 namespace pairstore::stripes {
 namespace {
 
-constexpr size_t kTableBytesPerCoefficient = 32;
+// The layout of the tables depends on the release of ISA-L and on the CPU. This is its documented
+// buffer size, so a table is only ever passed whole.
+constexpr size_t kMaxTableBytesPerCoefficient = 32;
 
 unsigned char** cast_pointers(std::byte** pointers) {
   return reinterpret_cast<unsigned char**>(pointers);
 }
 
 std::vector<unsigned char> compute_tables(std::span<unsigned char> matrix, size_t column_count) {
-  std::vector<unsigned char> tables(matrix.size() * kTableBytesPerCoefficient);
+  std::vector<unsigned char> tables(matrix.size() * kMaxTableBytesPerCoefficient);
   ec_init_tables(static_cast<int>(column_count), static_cast<int>(matrix.size() / column_count),
                  matrix.data(), tables.data());
   return tables;
@@ -45,15 +47,14 @@ void ErasureCode::decode_column(const ColumnPointers& columns, ColumnSet sources
   }
   PAIRSTORE_CHECK(input_count == data_column_count_);
   PAIRSTORE_CHECK(target_column < data_column_count_);
-  const size_t table_offset = target_column * data_column_count_ * kTableBytesPerCoefficient;
   std::byte* destination = output.data();
   ec_encode_data(static_cast<int>(output.size()), static_cast<int>(data_column_count_), 1,
-                 &get_decode_tables(sources)[table_offset], cast_pointers(inputs.data()),
+                 get_decode_tables(sources, target_column).data(), cast_pointers(inputs.data()),
                  cast_pointers(&destination));
 }
 
-ErasureCode::Matrix& ErasureCode::get_decode_tables(ColumnSet sources) {
-  Matrix& tables = decode_tables_[sources.to_ullong()];
+ErasureCode::Matrix& ErasureCode::get_decode_tables(ColumnSet sources, size_t target_column) {
+  Matrix& tables = decode_tables_[{sources.to_ullong(), target_column}];
   if (!tables.empty()) return tables;
   Matrix source_rows;
   for (size_t column = 0; column < column_count_; ++column) {
@@ -64,7 +65,9 @@ ErasureCode::Matrix& ErasureCode::get_decode_tables(ColumnSet sources) {
   const int result =
       gf_invert_matrix(source_rows.data(), inverse.data(), static_cast<int>(data_column_count_));
   PAIRSTORE_CHECK(result == 0);
-  tables = compute_tables(inverse, data_column_count_);
+  tables = compute_tables(
+      std::span(inverse).subspan(target_column * data_column_count_, data_column_count_),
+      data_column_count_);
   return tables;
 }
 

@@ -25,14 +25,14 @@ class ErasureCode {
  private:
   using Matrix = std::vector<unsigned char>;
 
-  // Returns ISA-L's multiplication tables of the matrix that maps sources to the data columns.
-  Matrix& get_decode_tables(ColumnSet sources);
+  // Returns ISA-L's multiplication tables of the matrix row that maps sources to target_column.
+  Matrix& get_decode_tables(ColumnSet sources, size_t target_column);
 
   size_t data_column_count_;
   size_t column_count_;
   Matrix generator_;
   Matrix encode_tables_;
-  std::map<uint64_t, Matrix> decode_tables_;
+  std::map<std::pair<uint64_t, size_t>, Matrix> decode_tables_;  // By sources and target column.
 };
 
 }  // namespace pairstore::stripes

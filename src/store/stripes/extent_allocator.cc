@@ -9,6 +9,15 @@ void ExtentAllocator::set_disk_count(size_t disk_count) {
                 {std::vector<bool>(geometry_.extents_per_disk), geometry_.extents_per_disk});
 }
 
+void ExtentAllocator::grow_disks(uint32_t extents_per_disk) {
+  PAIRSTORE_CHECK(extents_per_disk >= geometry_.extents_per_disk);
+  for (DiskSpace& disk : disks_) {
+    disk.is_allocated.resize(extents_per_disk);
+    disk.free_count += extents_per_disk - geometry_.extents_per_disk;
+  }
+  geometry_.extents_per_disk = extents_per_disk;
+}
+
 std::vector<uint16_t> ExtentAllocator::choose_disks(const DiskMask& preferred_disks) const {
   std::array<std::vector<uint16_t>, kShelfCount> shelves;
   for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {

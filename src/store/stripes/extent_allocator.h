@@ -12,6 +12,8 @@ class ExtentAllocator {
 
   // New disks are empty.
   void set_disk_count(size_t disk_count);
+  // Adds free extents at the end of each disk.
+  void grow_disks(uint32_t extents_per_disk);
 
   // Returns up to columns_per_shelf disks with a free extent from each shelf: those in
   // preferred_disks first, and then the emptiest. Neighbors in the result are on different shelves.

@@ -1,6 +1,9 @@
 #include "store/stripes/segment_array.h"
 
+#include "base/test_hooks.h"
+#include "config/topology.h"
 #include "protocol/disks.pb.h"
+#include "store/stripes/array_state.h"
 #include "store/stripes/block_reader.h"
 #include "store/stripes/rebuilder.h"
 #include "store/stripes/scrubber.h"
@@ -10,15 +13,7 @@ namespace pairstore {
 namespace stripes {
 namespace {
 
-constexpr uint32_t kStateFormatVersion = 1;
-
-// The stored state is this header and one DiskRecord per disk.
-struct StateHeader {
-  uint32_t format_version = kStateFormatVersion;
-  Geometry geometry;
-  ScrubRecord scrub;
-};
-static_assert(FixedLayout<StateHeader> && sizeof(StateHeader) == 48);
+constexpr Duration kReinstallationInterval = std::chrono::milliseconds(500);
 
 Status check_geometry(const Geometry& geometry, size_t disk_count, const PoolConfig& pool) {
   if (geometry.columns_per_shelf == 0 || geometry.columns_per_shelf > kMaxColumnsPerShelf ||
@@ -27,12 +22,11 @@ Status check_geometry(const Geometry& geometry, size_t disk_count, const PoolCon
                       "pool {} has {} data disks; set data_disks_per_shelf to between 1 and {}",
                       pool.name, disk_count, kMaxDataDisksPerShelf);
   }
-  const uint64_t min_size_bytes =
-      uint64_t{geometry.extents_per_disk} * std::max(geometry.rows_per_extent, 2U) * kBlockSize;
-  if (pool.data_disk_size_bytes < min_size_bytes) {
+  if (geometry.extents_per_disk == 0 || geometry.rows_per_extent < 2) {
     return make_error(ErrorCode::kInvalidArgument,
                       "pool {} has data disks of {} bytes; configure at least {} bytes", pool.name,
-                      pool.data_disk_size_bytes, min_size_bytes);
+                      pool.data_disk_size_bytes,
+                      uint64_t{geometry.extents_per_disk} * 2 * kBlockSize);
   }
   return {};
 }
@@ -40,6 +34,8 @@ Status check_geometry(const Geometry& geometry, size_t disk_count, const PoolCon
 proto::DiskHealth get_disk_health(const Disk& disk, uint64_t missing_bytes) {
   if (disk.record.is_failed != 0) return proto::DISK_HEALTH_FAILED;
   if (!disk.state.is_available) return proto::DISK_HEALTH_UNAVAILABLE;
+  if (disk.is_rolled_back) return proto::DISK_HEALTH_ROLLED_BACK;
+  if (disk.is_too_small) return proto::DISK_HEALTH_UNAVAILABLE;
   if (disk.is_suspended) return proto::DISK_HEALTH_SUSPENDED;
   if (disk.is_stalled) return proto::DISK_HEALTH_STALLED;
   return missing_bytes > 0 ? proto::DISK_HEALTH_REBUILDING : proto::DISK_HEALTH_ONLINE;
@@ -64,34 +60,28 @@ class ErasureCodedSegmentArray final : public SegmentArray {
         writer_(environment.runtime, disks_),
         reader_(environment, table_),
         rebuilder_(environment, table_),
-        scrubber_(environment, table_) {}
+        scrubber_(environment, table_),
+        reinstallation_timer_(environment.runtime.create_timer([this] { reinstall_disks(); })) {}
 
   std::string encode_state() override {
-    const StateHeader header{.geometry = table_.get_geometry(), .scrub = scrubber_.get_record()};
-    std::string state(view_as_text(view_struct_bytes(header)));
+    ArrayState state{.geometry = table_.get_geometry(), .scrub = scrubber_.get_record()};
     for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
-      state += view_as_text(view_struct_bytes(disks_.get_disk(disk_index).record));
+      state.disks.push_back(disks_.get_disk(disk_index).record);
     }
-    return state;
+    return encode_array_state(state);
   }
 
-  Status restore_state(const std::string& state) override {
+  Status restore_state(const std::string& encoded) override {
     const PoolConfig& pool = environment_.pool.get_pool();
-    ByteSpan input = view_as_bytes(state);
-    const std::optional<StateHeader> header = state.empty()
-                                                  ? StateHeader{.geometry = choose_geometry(pool)}
-                                                  : consume_struct<StateHeader>(input);
-    std::vector<DiskRecord> records;
-    while (const auto record = consume_struct<DiskRecord>(input)) records.push_back(*record);
-    if (!header || header->format_version != kStateFormatVersion || !input.empty()) {
-      return make_error(ErrorCode::kCorruption, "the disk table is not in format version {}",
-                        kStateFormatVersion);
-    }
-    const size_t disk_count = std::max(records.size(), pool.data_disks_per_shelf * kShelfCount);
-    if (Status status = check_geometry(header->geometry, disk_count, pool); !status) return status;
-    disks_.restore_records(records, header->geometry.columns_per_shelf);
-    table_.set_geometry(header->geometry);
-    scrubber_.restore_record(header->scrub);
+    const Result<ArrayState> state = encoded.empty() ? ArrayState{.geometry = choose_geometry(pool)}
+                                                     : decode_array_state(encoded);
+    if (!state) return forward_error(state);
+    const size_t disk_count =
+        std::max(state->disks.size(), pool.data_disks_per_shelf * kShelfCount);
+    if (Status status = check_geometry(state->geometry, disk_count, pool); !status) return status;
+    disks_.restore_records(state->disks, state->geometry);
+    table_.set_geometry(state->geometry);
+    scrubber_.restore_record(state->scrub);
     handle_disk_state_change();
     return {};
   }
@@ -109,6 +99,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     rebuilder_.start_task();
     scrubber_.start_task();
     is_restored_ = true;
+    reinstall_disks();
     request_relocation();
   }
 
@@ -159,6 +150,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     if (disks_.get_disk_count() == 0) return;  // The state is not restored yet.
     disks_.refresh_states();
     handle_disk_change();
+    if (is_restored_ && !reinstallation_timer_->is_pending()) reinstall_disks();
   }
 
   bool has_write_quorum() const override {
@@ -181,11 +173,25 @@ class ErasureCodedSegmentArray final : public SegmentArray {
 
   uint64_t get_degraded_bytes() const override { return table_.get_degraded_bytes(); }
 
+  bool has_parity_reserve() const override {
+    const Geometry geometry = table_.get_geometry();
+    const uint64_t full_width_size = get_default_data_disk_size(
+        environment_.pool.get_pool().capacity_bytes, disks_.get_disk_count() / kShelfCount);
+    const uint64_t data_column_count = kShelfMajority * geometry.columns_per_shelf;
+    // The last extent, which does not fit, counts too.
+    const uint64_t size_bytes = geometry.get_disk_size() + (geometry.rows_per_extent * kBlockSize);
+    return size_bytes * (data_column_count - 1) >= full_width_size * data_column_count;
+  }
+
   proto::RedundancyStatus get_redundancy_status() const override {
     proto::RedundancyStatus status;
+    status.set_lacks_parity_reserve(!has_parity_reserve());
     status.set_data_column_count(kShelfMajority * table_.get_geometry().columns_per_shelf);
     status.set_parity_column_count(table_.get_geometry().columns_per_shelf);
-    if (get_degraded_bytes() > 0) status.set_unprotected_bytes(table_.count_unprotected_bytes());
+    if (get_degraded_bytes() > 0) {
+      status.set_unprotected_bytes(table_.count_unprotected_bytes());
+      status.set_required_shelf_mask(table_.find_required_shelves().to_ulong());
+    }
     add_disk_statuses(status);
     if (const uint64_t remaining_bytes = rebuilder_.get_remaining_bytes(); remaining_bytes > 0) {
       status.mutable_rebuild()->set_completed_bytes(rebuilder_.get_completed_bytes());
@@ -209,11 +215,8 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     }
     Disk& disk = disks_.get_disk(disk_index);
     if (disk.record.is_failed != 0) return {};
-    const auto is_dependent = [&](const auto& entry) {
-      return depends_on_disk(*entry.second, disk);
-    };
     if (!disks_.has_write_quorum(disks_.get_usable_disks().reset(disk_index)) ||
-        std::ranges::any_of(table_.get_segments(), is_dependent)) {
+        has_dependent_segment(disk)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the pool has no redundancy left to do without disk {}; bring back or "
                         "replace the other disks that 'pairstore disk list' does not show as "
@@ -234,10 +237,39 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
  private:
+  [[nodiscard]] bool has_dependent_segment(const Disk& disk) const {
+    return std::ranges::any_of(table_.get_segments(), [&disk](const auto& entry) {
+      return depends_on_disk(*entry.second, disk);
+    });
+  }
+
+  // A new disk ID makes every owner, now or later, rebuild the disk.
+  void reinstall_disks() {
+    for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
+      const Disk& disk = disks_.get_disk(disk_index);
+      if (!disk.needs_reinstallation()) continue;
+      reinstallation_timer_->start(kReinstallationInterval);
+      if (disk.is_rolled_back && has_dependent_segment(disk)) continue;
+      record_probe("stripes.disk_reinstalled");
+      environment_.disks.reinstall_disk(get_disk_address(disk_index),
+                                        table_.get_geometry().get_disk_size());
+    }
+  }
+
+  void grow_disks() {
+    const Geometry geometry = grow_geometry(table_.get_geometry(), disks_.get_min_disk_size());
+    if (geometry.extents_per_disk <= table_.get_geometry().extents_per_disk) return;
+    record_probe("stripes.disks_grown");
+    table_.grow_disks(geometry.extents_per_disk);
+    disks_.set_geometry(geometry);
+    if (is_restored_) environment_.request_checkpoint();
+  }
+
   void handle_disk_change() {
     table_.handle_disk_change();
     writer_.handle_disk_change();
     rebuilder_.check_for_work();
+    grow_disks();
     request_relocation();
   }
 
@@ -265,6 +297,8 @@ class ErasureCodedSegmentArray final : public SegmentArray {
       entry.set_shelf_index(get_disk_address(disk_index).shelf_index);
       entry.set_slot_index(get_disk_address(disk_index).slot_index);
       entry.set_disk_id(disk.record.disk_id);
+      entry.set_disk_uuid(disk.state.disk_uuid.to_bytes());
+      entry.set_size_bytes(disk.state.size_bytes);
       entry.set_used_bytes(used_bytes[disk_index]);
       entry.set_missing_bytes(used_bytes[disk_index] - valid_bytes[disk_index]);
       entry.set_health(get_disk_health(disk, entry.missing_bytes()));
@@ -279,6 +313,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   BlockReader reader_;
   Rebuilder rebuilder_;
   Scrubber scrubber_;
+  std::unique_ptr<Timer> reinstallation_timer_;
   bool is_restored_ = false;
 };
 

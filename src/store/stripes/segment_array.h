@@ -56,8 +56,6 @@ struct StripeSummary {
   uint32_t next_offset = 0;         // Of the next stripe, or the written block count.
 };
 
-// A segment has as many parity columns as it has columns on one shelf: 2+1, 4+2 or 6+3.
-inline constexpr size_t kMaxColumnsPerShelf = 3;
 inline constexpr size_t kMaxColumnCount = kShelfCount * kMaxColumnsPerShelf;
 
 // One extent of one disk. Block i of the extent belongs to row i of the segment.
@@ -163,6 +161,8 @@ class SegmentArray : public DiskManager {
   // Returns how many more segments, of either width, can be created.
   [[nodiscard]] virtual size_t get_free_segment_count() const = 0;
   [[nodiscard]] virtual uint64_t get_degraded_bytes() const = 0;
+  // True if the disks hold the pool's capacity in segments of SegmentWidth::kSingleParity.
+  [[nodiscard]] virtual bool has_parity_reserve() const = 0;
 };
 
 // environment must outlive the result.

@@ -149,12 +149,35 @@ uint64_t SegmentTable::get_degraded_bytes() const {
   return degraded_bytes_.emplace(total_bytes);
 }
 
+std::bitset<kShelfCount> SegmentTable::find_required_shelves() const {
+  std::bitset<kShelfCount> shelves;
+  for (const auto& [segment_id, segment] : segments_) {
+    std::array<size_t, kShelfCount> shelf_counts{};  // Of complete and available columns.
+    size_t total_count = 0;
+    for (size_t column = 0; column < segment->column_count; ++column) {
+      const Disk& disk = *segment->disks[column];
+      if (!disk.state.is_available || disk.is_rolled_back ||
+          segment->columns[column].valid_row_count != segment->row_count) {
+        continue;
+      }
+      ++shelf_counts[get_disk_address(segment->columns[column].disk_index).shelf_index];
+      ++total_count;
+    }
+    if (segment->row_count == 0 || total_count < segment->data_column_count) continue;
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      if (total_count - shelf_counts[index] < segment->data_column_count) shelves.set(index);
+    }
+  }
+  return shelves;
+}
+
 uint64_t SegmentTable::count_unprotected_bytes() const {
   uint64_t total_bytes = 0;
   for (const auto& [segment_id, segment] : segments_) {
     std::array<uint32_t, kMaxColumnCount> row_counts{};
     for (size_t column = 0; column < segment->column_count; ++column) {
-      if (segment->disks[column]->record.is_failed != 0) continue;
+      const Disk& disk = *segment->disks[column];
+      if (disk.record.is_failed != 0 || disk.is_rolled_back) continue;
       row_counts[column] = segment->columns[column].valid_row_count;
     }
     std::ranges::sort(row_counts, std::greater());

@@ -14,6 +14,10 @@ class SegmentTable {
 
   // Called once, before any other method.
   void set_geometry(Geometry geometry);
+  void grow_disks(uint32_t extents_per_disk) {
+    allocator_.grow_disks(extents_per_disk);
+    geometry_.extents_per_disk = extents_per_disk;
+  }
   [[nodiscard]] Geometry get_geometry() const { return geometry_; }
   // Applies the additions and invalidations of disks in the DiskTable.
   void handle_disk_change();
@@ -39,6 +43,8 @@ class SegmentTable {
   [[nodiscard]] uint64_t get_degraded_bytes() const;
   // Returns the data in rows that have no spare column, not even on an unavailable disk.
   [[nodiscard]] uint64_t count_unprotected_bytes() const;
+  // Returns the shelves without which a segment that is readable now would not be.
+  [[nodiscard]] std::bitset<kShelfCount> find_required_shelves() const;
   // Must follow every change of a segment's row_count or valid_row_count.
   void handle_row_count_change() { degraded_bytes_.reset(); }
 

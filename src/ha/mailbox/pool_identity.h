@@ -1,0 +1,35 @@
+// Decides which pool the shelves hold, and which of them do not belong to it.
+#pragma once
+
+#include <array>
+
+#include "base/types.h"
+#include "base/uuid.h"
+#include "shelf/shelf_identity.h"
+
+namespace pairstore {
+
+// By shelf: its reply, or nullopt if it has not answered.
+using ShelfStates = std::array<std::optional<proto::ShelfState>, kShelfCount>;
+
+struct PoolIdentity {
+  // By shelf: an error if it has answered, and its disks are not the pool's disks of that index.
+  std::array<Status, kShelfCount> shelf_statuses;
+  // Two shelves, or one shelf and the journal, agree on the pool.
+  bool is_confirmed = false;
+  // From the labels of those shelves. Nil if they have none yet.
+  Uuid pool_uuid;
+  // From their newest record.
+  Uuid record_pool_uuid;
+};
+
+// journal_pool_uuid is the pool of the caller's journal, or nil. A shelf majority overrules it.
+PoolIdentity identify_pool(const ShelfStates& states, const Uuid& journal_pool_uuid);
+
+// True if the shelves are confirmed to hold another pool than the journal.
+bool is_foreign_journal(const PoolIdentity& identity, const Uuid& journal_pool_uuid);
+
+// Returns what record says about the disks of a shelf.
+proto::ShelfIdentity make_shelf_identity(const proto::MailboxRecord& record, size_t shelf_index);
+
+}  // namespace pairstore
