@@ -5,7 +5,7 @@ import json
 import re
 import tomllib
 from pathlib import Path
-from typing import Iterator
+from typing import Iterator, Mapping, Optional
 
 from harness.cluster import CONTROLLERS, REPOSITORY_ROOT, Cluster, JsonObject
 from harness.guest import Guest
@@ -39,9 +39,9 @@ class NvmeHost:
         self.cluster.create_volume(name, controller=controller)
         self.cluster.run("volume", "map", name, HOST_NAME)
 
-    def connect_all(self, options: str = "") -> None:
+    def connect_all(self, options: str = "", controller_index: int = 0) -> None:
         """nvme-cli's exit status does not tell whether every path has connected."""
-        address = self.cluster.run_json("nvme", "list")["subsystems"][0]["addresses"][0]
+        address = self.cluster.run_json("nvme", "list")["subsystems"][0]["addresses"][controller_index]
         host, port = address.split(":")
         self.guest.run(f"nvme connect-all -t tcp -a {host} -s {port} {options}", None)
 
@@ -90,7 +90,8 @@ class NvmeHost:
 
 @contextlib.contextmanager
 def start_nvme_host(
-    unstarted_cluster: Cluster, output_directory: Path, kernel_package: str
+    unstarted_cluster: Cluster, output_directory: Path, kernel_package: str,
+    settings: Optional[Mapping[str, object]] = None,
 ) -> Iterator[NvmeHost]:
     """Run the cluster and a guest in a network namespace that has only a loopback interface."""
     with (
@@ -99,7 +100,8 @@ def start_nvme_host(
         Guest(output_directory, cluster.command_prefix, kernel_package, [TESTS_DIRECTORY]) as guest,
     ):
         namespace.configure(f"address add {TARGET_ADDRESS}/32 dev lo")
-        cluster.start(settings={"giveback.automatic": False, "watchdog.reset_timeout": "1h"}).stop()
+        cluster.start(settings={"giveback.automatic": False, "watchdog.reset_timeout": "1h",
+                                **(settings or {})}).stop()
         cluster.config_path.write_text(cluster.config_path.read_text().replace(
             'nvme_address = "127.0.0.1', f'nvme_address = "{TARGET_ADDRESS}'))
         cluster.run_dev("up")

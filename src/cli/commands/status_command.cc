@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "config/units.h"
 #include "manager/admin/status_report.h"
+#include "protocol/host_paths.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
@@ -21,6 +22,14 @@ struct StatusArguments {
 
 std::string format_usage(uint64_t used_bytes, uint64_t total_bytes) {
   return format_rounded_size(used_bytes) + "/" + format_rounded_size(total_bytes);
+}
+
+// The veto names the hosts that do not reach the partner.
+void append_path_note(const Json& pool, Table& notes) {
+  const auto names = pool["hosts_without_owner_path"].get<std::vector<std::string>>();
+  if (names.empty() || pool["state"] == "offline" || pool["owner_unreachable"].get<bool>()) return;
+  notes.push_back({pool["name"], "Hosts without a direct path to the owner: " +
+                                     format_host_names(names) + "; see `pairstore host paths`"});
 }
 
 void append_pool_notes(const Json& pool, Table& notes) {
@@ -126,6 +135,7 @@ void print_report(const Json& report) {
          has_usage ? format_usage(pool["journal_used_bytes"], pool["journal_size_bytes"]) : "-",
          has_usage ? format_usage(pool["used_bytes"], pool["capacity_bytes"]) : "-"});
     append_pool_notes(pool, notes);
+    append_path_note(pool, notes);
   }
   for (const Json& pair : report["pairs"]) {
     if (pair["can_carry_takeover"].get<bool>()) continue;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manager/admin/host_path_report.h"
 #include "manager/admin/pair_load.h"
 #include "manager/admin/running_configuration.h"
 #include "protocol/disk_health.h"
@@ -69,6 +70,7 @@ Json describe_pool(const PoolView& view) {
   const proto::PoolStatus& reply = view.get_best_reply();
   const auto [pool, settings] = get_running_configuration(view.pool, reply);
   const proto::RedundancyStatus& redundancy = reply.redundancy();
+  const size_t owner_index = view.record.current_owner() == view.get_controller_name(0) ? 0 : 1;
   const std::string offline_reason = view.get_offline_reason();
   const std::string takeover_obstacle = view.get_takeover_obstacle();
   const uint64_t journal_size_bytes = reply.journal_size_bytes() != 0
@@ -107,6 +109,9 @@ Json describe_pool(const PoolView& view) {
           {"reads_per_second", reply.load().reads_per_second()},
           {"writes_per_second", reply.load().writes_per_second()},
           {"busy_fraction", reply.load().busy_fraction()},
+          {"host_count", reply.hosts_size()},
+          {"hosts_without_owner_path", list_hosts_without_path(view, owner_index)},
+          {"hosts_without_partner_path", list_hosts_without_path(view, 1 - owner_index)},
           {"session_count", reply.session_count()},
           {"duplicate_request_count", reply.duplicate_request_count()},
           {"relay_count", view.replies[0].value_or(proto::PoolStatus()).relay_count() +
