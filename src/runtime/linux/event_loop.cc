@@ -45,7 +45,9 @@ void EventLoop::run_background_work(TimePoint wake_time, Duration event_duration
   while (timers_.run_yielded_timers() && get_time() < end_time) {
   }
   flush_sources();
-  busy_time_ += get_time() - wake_time;
+  const TimePoint now = get_time();
+  busy_time_ += now - wake_time;
+  iteration_meter_->record_iteration(now - wake_time, now);
 }
 
 void EventLoop::wait_for_events(Duration max_wait) {

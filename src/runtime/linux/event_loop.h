@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "runtime/linux/buffer_pool.h"
 #include "runtime/linux/callback_queue.h"
+#include "runtime/linux/iteration_meter.h"
 #include "runtime/linux/poll_policy.h"
 #include "runtime/linux/timer_queue.h"
 
@@ -27,6 +28,9 @@ class EventLoop {
   Clock& get_clock() { return timers_; }
   [[nodiscard]] TimePoint get_time() const { return timers_.get_time(); }
   [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
+  [[nodiscard]] const std::shared_ptr<IterationMeter>& get_iteration_meter() const {
+    return iteration_meter_;
+  }
   [[nodiscard]] TimePoint get_wake_time() const { return wake_time_; }
   void request_polling() { poll_policy_.record_request(wake_time_); }
   BufferPool& get_buffer_pool() { return buffer_pool_; }
@@ -52,6 +56,7 @@ class EventLoop {
   PollPolicy poll_policy_;
   TimePoint wake_time_;
   Duration busy_time_{};
+  std::shared_ptr<IterationMeter> iteration_meter_ = std::make_shared<IterationMeter>();
   std::array<epoll_event, kMaxEventsPerIteration> event_storage_{};
   // In both lists, a source that is removed replaces its entry with a null pointer.
   std::span<epoll_event> ready_events_;

@@ -68,6 +68,11 @@ class LinuxRuntime final : public UringRuntime {
   }
 
   [[nodiscard]] Duration get_busy_time() const override { return loop_.get_busy_time(); }
+  [[nodiscard]] Duration get_longest_iteration() const override {
+    const TimePoint now = get_time();
+    return std::max(loop_.get_iteration_meter()->get_longest_iteration(now),
+                    worker_meter_ ? worker_meter_->get_longest_iteration(now) : Duration::zero());
+  }
   [[nodiscard]] TimePoint get_time() const override { return loop_.get_time(); }
   [[nodiscard]] TimePoint get_wake_time() const override { return loop_.get_wake_time(); }
   void request_polling() override { loop_.request_polling(); }
@@ -123,6 +128,8 @@ class LinuxRuntime final : public UringRuntime {
     auto worker = create();
     if (!worker) return forward_error(worker);
     (*worker)->set_progress_counter(&worker_progress_.emplace());
+    // NOLINTNEXTLINE(*-static-cast-downcast): create() returns no other type.
+    worker_meter_ = static_cast<LinuxRuntime&>(**worker).loop_.get_iteration_meter();
     return start_worker_thread(*this, std::move(*worker));
   }
 
@@ -162,6 +169,7 @@ class LinuxRuntime final : public UringRuntime {
   TimePoint next_progress_time_;
   uint64_t seen_worker_progress_ = 0;
   std::optional<std::atomic<uint64_t>> worker_progress_;
+  std::shared_ptr<const IterationMeter> worker_meter_;
 };
 
 }  // namespace

@@ -17,6 +17,17 @@ constexpr Duration kSnapshotTimeout = std::chrono::seconds(1);
 constexpr Duration kMinSnapshotInterval = std::chrono::milliseconds(100);
 constexpr const char* kContentType = "text/plain; version=0.0.4; charset=utf-8";
 
+MetricSnapshot take_loop_snapshot(const MetricSource& source) {
+  return [snapshot = source.take_snapshot(),
+          longest_iteration = source.runtime->get_longest_iteration()](MetricSet& metrics) {
+    metrics.add_gauge(
+        "loop_longest_iteration_seconds",
+        "Longest iteration of the event loop or its worker in the last 1 to 2 minutes.",
+        to_seconds(longest_iteration));
+    snapshot(metrics);
+  };
+}
+
 class HttpMetricsServer final : public MetricsServer {
  public:
   explicit HttpMetricsServer(std::vector<MetricSource> sources)
@@ -81,7 +92,8 @@ class HttpMetricsServer final : public MetricsServer {
     for (size_t index = 0; index < sources_.size(); ++index) {
       Future& future = futures_[index];
       if (future.valid() && future.wait_until(now) != std::future_status::ready) continue;
-      std::packaged_task<MetricSnapshot()> task(sources_[index].take_snapshot);
+      std::packaged_task<MetricSnapshot()> task(
+          std::bind_front(take_loop_snapshot, sources_[index]));
       future = task.get_future();
       sources_[index].runtime->post(std::move(task));
     }

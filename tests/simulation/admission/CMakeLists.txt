@@ -1,0 +1,1 @@
+pairstore_add_test(admission pairstore_simulated_cluster)

@@ -1,0 +1,1 @@
+pairstore_add_test(native pairstore_frontend_native)

@@ -1,0 +1,40 @@
+#include "frontend/native/connection_limiter.h"
+
+#include <gtest/gtest.h>
+
+namespace pairstore {
+namespace {
+
+AccessView make_view(std::initializer_list<CredentialId> credential_ids) {
+  AccessView view;
+  for (const CredentialId id : credential_ids)
+    view.hosts.emplace_back().record.set_credential_id(id);
+  return view;
+}
+
+TEST(ConnectionLimiterTest, RevokedCredentialHoldsNoSlotOfOtherHosts) {
+  Settings::Connections settings;
+  settings.max_count = settings.max_count_per_host = 8;
+  ConnectionLimiter limiter(settings);
+  const Principal revoked{"alpha", 1};
+  const Principal other{"beta", 2};
+  std::vector<ConnectionSlot> slots;
+  const auto count_new_slots = [&](const Principal& principal, const AccessView* view) {
+    const size_t previous_count = slots.size();
+    while (auto slot = limiter.acquire_slot(principal, view)) slots.push_back(*slot);
+    return slots.size() - previous_count;
+  };
+  const AccessView before = make_view({1, 2});
+  const AccessView after = make_view({2});
+  ASSERT_EQ(count_new_slots(revoked, &before), 8);
+  ASSERT_EQ(count_new_slots(other, &before), 0);
+  EXPECT_EQ(count_new_slots(other, &after), 8);
+
+  // New connections of the revoked credential are bounded, also while the view is unknown.
+  slots.clear();
+  EXPECT_EQ(count_new_slots(revoked, nullptr), 3);
+  EXPECT_EQ(count_new_slots(other, nullptr), 8);
+}
+
+}  // namespace
+}  // namespace pairstore
