@@ -8,6 +8,7 @@
 #include "cli/bench/target_volumes.h"
 #include "cli/bench/traffic_shape.h"
 #include "cli/bench/version_verifier.h"
+#include "host/client/local_machine.h"
 #include "runtime/linux/uring_runtime.h"
 
 namespace pairstore {
@@ -35,13 +36,15 @@ class HostGroup {
     rate_shares_ =
         compute_host_shares(pool_of_host, workload_.is_skewed && workload_.is_open_loop());
 
+    const std::string origin = read_local_machine().get_origin();
     for (uint32_t index = 0; index < workload_.host_count; ++index) {
       Worker& worker = *std::ranges::min_element(workers_, {}, &Worker::rate_share);
       worker.rate_share += rate_shares_[index];
       LoadVolume& volume = volumes_[index % volumes_.size()];
       const PoolLocator& pool = volume.description.pool;
       // One host per volume is enough to report that its pool stalls.
-      const PoolClientOptions options{.request_timeout = workload_.timeout,
+      const PoolClientOptions options{.origin = origin,
+                                      .request_timeout = workload_.timeout,
                                       .is_logging_enabled = index < volumes_.size()};
       const LoadContext context{*worker.runtime, workload_, worker.statistics, should_stop_};
       const auto pools = std::make_shared<PoolClientSet>(*worker.runtime, *pool.cluster, options);

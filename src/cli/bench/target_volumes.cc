@@ -7,6 +7,7 @@
 #include "cli/bench/sector_pattern.h"
 #include "config/topology.h"
 #include "config/units.h"
+#include "host/client/local_machine.h"
 #include "manager/admin/pool_view.h"
 #include "protocol/api/volume_locator.h"
 #include "runtime/condition.h"
@@ -24,7 +25,8 @@ constexpr Duration kJournalPollInterval = std::chrono::milliseconds(20);
 
 ClusterClientOptions make_client_options(const Workload& workload) {
   return {.control_timeout = workload.timeout,
-          .pool_options = {.request_timeout = workload.timeout},
+          .pool_options = {.origin = read_local_machine().get_origin(),
+                           .request_timeout = workload.timeout},
           .locate_volume = locate_volume_with_manager};
 }
 
@@ -176,6 +178,7 @@ Task<Status> delete_scratch_volumes(Runtime& runtime, const ClusterConfig& clust
     if (volume.id == 0) continue;
     proto::Command command;
     command.mutable_delete_volume()->set_name(volume.name);
+    command.set_is_forced(true);  // A load host may have failed to close its session.
     deletions.emplace_back(volume.name,
                            client.get_pool_client(volume.pool).execute_command(command));
   }

@@ -1,11 +1,9 @@
 #include "cli/commands/attach_command.h"
 
-#include <set>
-
 #include "config/units.h"
 #include "host/gateway/gateway.h"
+#include "host/gateway/volume_claims.h"
 #include "protocol/api/volume_locator.h"
-#include "runtime/linux/uring_runtime.h"
 
 namespace pairstore {
 namespace {
@@ -24,67 +22,70 @@ struct AttachArguments {
   }
 };
 
-struct ClaimResult {
-  std::vector<VolumeDescription> volumes;  // Those that precede the first error.
-  Status status;
-};
+Status attach_to_socket(const ClaimRequest& request, const AttachArguments& arguments) {
+  auto [volumes, status] =
+      claim_volumes(request, {arguments.volume_names.begin(), arguments.volume_names.end()});
+  if (status)
+    status = run_socket_gateway(volumes, arguments.socket_path, arguments.metrics_address);
+  if (!status) release_volumes(request, volumes);
+  return status;
+}
 
-// Takes the writer claims in temporary sessions. They stay with this host if keeps_claims.
-ClaimResult claim_volumes(const ClusterConfig& cluster, const std::set<std::string>& names,
-                          AttachMode mode, bool keeps_claims) {
-  const auto runtime = UringRuntime::create();
-  if (!runtime) return {.status = forward_error(runtime)};
-  ClusterClientOptions options{.locate_volume = locate_volume_with_manager};
-  options.pool_options = {.request_timeout = options.control_timeout,
-                          .keeps_claims = keeps_claims,
-                          .is_logging_enabled = false};
-  ClusterClient client(**runtime, cluster, options);
-  ClaimResult result;
-  for (const std::string& name : names) {
-    const auto volume = (*runtime)->run_task(client.attach_volume(name, mode));
-    if (!volume) {
-      result.status = forward_error(volume);
-      break;
+// True if a retry cannot resume a device, because its volume has changed or has another writer.
+bool is_resumption_refused(const Status& status) {
+  const ErrorCode code = status ? ErrorCode::kOk : status.error().code;
+  return code == ErrorCode::kNotFound || code == ErrorCode::kDataLoss ||
+         code == ErrorCode::kReservationConflict;
+}
+
+Status attach_to_device(ClaimRequest request, const AttachArguments& arguments,
+                        DeviceAttachment& attachment) {
+  if (Status status = attachment.check_availability(); !status) return status;
+  const std::string& name = arguments.volume_names.front();
+  request.resumed_identity = attachment.read_attached_identity();
+  ClaimResult claim = claim_volumes(request, {name});
+  if (request.resumed_identity && is_resumption_refused(claim.status)) {
+    if (!attachment.detach_unused_device()) {
+      return make_error(claim.status.error().code,
+                        "cannot resume {0}, which is in use: {1}; to discard its data, run "
+                        "'nbd-client -d {0}' and unmount it",
+                        arguments.device_path, claim.status.error().message);
     }
-    result.volumes.push_back(*volume);
+    request.resumed_identity.reset();
+    claim = claim_volumes(request, {name});
   }
-  std::ignore = (*runtime)->run_task(client.close_sessions());
-  return result;
+  if (!claim.status) return claim.status;
+  Status status = run_device_gateway(claim.volumes.front(), attachment, arguments.metrics_address);
+  if (!status && !attachment.read_attached_identity()) release_volumes(request, claim.volumes);
+  return status;
 }
 
-void release_volumes(const ClusterConfig& cluster, std::span<const VolumeDescription> volumes) {
-  std::set<std::string> names;
-  for (const VolumeDescription& volume : volumes) {
-    if (!volume.is_read_only) names.insert(volume.name);
-  }
-  claim_volumes(cluster, names, AttachMode::kDefault, /*keeps_claims=*/false);
-}
-
+// The claims precede the gateway's signal handling, so that a signal interrupts a wait for a pool.
 Status attach_volumes(const ClusterConfig& cluster, const AttachArguments& arguments) {
   if (arguments.is_read_only && arguments.is_forced) {
     return make_error(ErrorCode::kInvalidArgument, "--read-only fences no host; omit --force");
   }
-  std::optional<KernelDevice> device;
-  if (!arguments.device_path.empty()) {
-    if (arguments.volume_names.size() != 1) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "--device takes one volume, not {}; run one attach for each volume",
-                        arguments.volume_names.size());
-    }
-    auto result = KernelDevice::open_driver(arguments.device_path);
-    if (!result) return forward_error(result);
-    device = std::move(*result);
+  ClaimRequest request{.cluster = cluster,
+                       .mode = arguments.get_mode(),
+                       .locate_volume = locate_volume_with_manager};
+  if (arguments.device_path.empty()) {
+    const auto identity = make_gateway_identity(arguments.socket_path);
+    if (!identity) return forward_error(identity);
+    request.gateway = *identity;
+    return attach_to_socket(request, arguments);
   }
-  // Precedes the gateway's signal handling, so that a signal interrupts a wait for an offline pool.
-  auto [volumes, status] =
-      claim_volumes(cluster, {arguments.volume_names.begin(), arguments.volume_names.end()},
-                    arguments.get_mode(), /*keeps_claims=*/true);
-  if (status) {
-    status = device ? run_device_gateway(volumes.front(), *device, arguments.metrics_address)
-                    : run_socket_gateway(volumes, arguments.socket_path, arguments.metrics_address);
+  if (arguments.volume_names.size() != 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--device takes one volume, not {}; run one attach for each volume",
+                      arguments.volume_names.size());
   }
-  if (!status) release_volumes(cluster, volumes);
-  return status;
+  const auto device = KernelDevice::open_driver(arguments.device_path);
+  if (!device) return forward_error(device);
+  DeviceAttachment attachment(*device, arguments.volume_names.front());
+  const auto identity = make_gateway_identity(attachment.get_socket_path());
+  if (!identity) return forward_error(identity);
+  request.gateway = *identity;
+  return attach_to_device(request, arguments, attachment);
 }
 
 }  // namespace

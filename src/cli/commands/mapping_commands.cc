@@ -34,6 +34,11 @@ Result<Json> set_writer(const ApiCaller& api, const MappingArguments& arguments)
   return api.send_request("PUT", arguments.get_path("/writer"), {{"host", arguments.host_name}});
 }
 
+Result<Json> lift_fence(const ApiCaller& api, const MappingArguments& arguments) {
+  return api.send_request("POST", arguments.get_path("/unfence"),
+                          {{"writer", arguments.host_name}});
+}
+
 }  // namespace
 
 void add_mapping_commands(Command& volume) {
@@ -52,6 +57,9 @@ void add_mapping_commands(Command& volume) {
   add_command("unshare", "Let only one host write a volume", std::bind_front(set_shared, false));
   Command claim = add_command("claim", "Fence the writing host and let another write", set_writer);
   add_command("release", "Fence the writing host", set_writer);
+  Command unfence = add_command("unfence", "Let a fenced host attach and write again", lift_fence);
+  unfence.add_option("HOST", arguments->host_name, "Host or writer, as `volume show` lists it")
+      .set_required();
 
   for (Command command : {map, unmap}) {
     command.add_option("HOST", arguments->host_name, "Host name").set_required();

@@ -61,6 +61,16 @@ void print_volume_table(const Json& volumes) {
   print_table(table);
 }
 
+void print_volume_details(const Json& volume) {
+  print_volume_table(Json::array({volume}));
+  // A manager of release 0.1.0 reports none of these members.
+  Table table{{"UUID", volume.value("uuid", "-")}};
+  for (const Json& name : volume.value("writers", Json::array())) table.push_back({"WRITER", name});
+  for (const Json& name : volume.value("fences", Json::array())) table.push_back({"FENCED", name});
+  fmt::print("\n");
+  print_table(table);
+}
+
 Status print_volume(const Result<Json>& response, const VolumeArguments& arguments) {
   return print_response(response, arguments.is_json,
                         [](const Json& volume) { print_volume_table(Json::array({volume})); });
@@ -80,7 +90,8 @@ Status clone_volume(const ApiCaller& api, const VolumeArguments& arguments) {
 }
 
 Status show_volume(const ApiCaller& api, const VolumeArguments& arguments) {
-  return print_volume(api.send_request("GET", arguments.get_path()), arguments);
+  return print_response(api.send_request("GET", arguments.get_path()), arguments.is_json,
+                        print_volume_details);
 }
 
 Status resize_volume(const ApiCaller& api, const VolumeArguments& arguments) {

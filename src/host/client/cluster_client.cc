@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/topology.h"
+#include "protocol/volume_identity.h"
 #include "protocol/volume_rules.h"
 #include "runtime/condition.h"
 
@@ -14,18 +15,44 @@ namespace {
 constexpr Duration kLookupRetryDelay = std::chrono::seconds(10);
 constexpr Duration kCutoverPollInterval = std::chrono::milliseconds(50);
 
+// How long a search that has found a volume waits for other pools to report the same name.
+constexpr Duration kDuplicateSearchTimeout = std::chrono::milliseconds(500);
+constexpr Duration kDuplicatePollInterval = std::chrono::milliseconds(10);
+
 struct SearchState {
   Result<VolumeDescription> result;
   Condition condition;
+  std::map<std::string, const PoolClient*> unanswered_clients;  // By pool name.
+  Status uniqueness;
 };
+
+void add_search_result(SearchState& search, const PoolLocator& pool,
+                       const proto::VolumeInfo& info) {
+  if (!search.result) {
+    search.result = VolumeDescription{
+        pool, info.id(), info.name(), info.size_bytes(), info.is_read_only(), info.identity()};
+    for (const auto& writer : info.access().writers()) {
+      search.result->writer_names.push_back(writer.name());
+    }
+    return;
+  }
+  // With equal UUIDs, a move has ended between the answers.
+  const proto::VolumeIdentity& first = search.result->identity;
+  if (!first.uuid().empty() && first.uuid() == info.identity().uuid()) return;
+  search.uniqueness = make_error(
+      ErrorCode::kAlreadyExists,
+      "'{}' is volume {} in pool {}, and also volume {} in pool {}; 'pairstore volume list' shows "
+      "both, and one must be deleted",
+      info.name(), format_volume_uuid(first), search.result->pool.get_pool().name,
+      format_volume_uuid(info.identity()), pool.get_pool().name);
+}
 
 Task<> query_pool(std::unique_ptr<PoolClient> client, PoolLocator pool, std::string name,
                   SearchState& search) {
   const auto contents = co_await client->query_volumes(name);
+  search.unanswered_clients.erase(pool.get_pool().name);
   if (contents && !contents->volumes().empty()) {
-    const proto::VolumeInfo& info = contents->volumes(0);
-    search.result = VolumeDescription{
-        pool, info.id(), name, info.size_bytes(), info.is_read_only(), info.identity()};
+    add_search_result(search, pool, contents->volumes(0));
   } else if (contents && !contents->moving_names().empty() && !search.result) {
     search.result =
         make_error(ErrorCode::kMoved,
@@ -74,7 +101,14 @@ Task<Result<VolumeDescription>> ClusterClient::search_cluster(std::string name) 
 }
 
 Task<Result<VolumeDescription>> ClusterClient::attach_volume(std::string name, AttachMode mode) {
-  Result<VolumeDescription> volume = co_await find_volume(name);
+  const Result<VolumeDescription> volume = co_await find_mapped_volume(name);
+  if (!volume) co_return volume;
+  const auto claim = claim_volume(*volume, mode);
+  co_return co_await claim;
+}
+
+Task<Result<VolumeDescription>> ClusterClient::find_mapped_volume(std::string name) {
+  const Result<VolumeDescription> volume = co_await find_volume(name);
   if (!volume && volume.error().code == ErrorCode::kNotFound &&
       !cluster_.principal.is_administrator()) {
     co_return make_error(ErrorCode::kNotFound,
@@ -82,17 +116,27 @@ Task<Result<VolumeDescription>> ClusterClient::attach_volume(std::string name, A
                          "maps it with 'pairstore volume map {0} {1}'",
                          name, cluster_.principal.host_name);
   }
-  if (volume && mode == AttachMode::kReadOnly) volume->is_read_only = true;
-  const bool is_forced = mode == AttachMode::kForced;
-  if (!volume || (volume->is_read_only && !is_forced)) co_return volume;
-  const Status status = co_await get_volume_client(*volume).attach_volume(volume->id, is_forced);
+  co_return volume;
+}
+
+Task<Result<VolumeDescription>> ClusterClient::claim_volume(
+    VolumeDescription volume, AttachMode mode, proto::AccessCommand::AttachVolume conditions) {
+  if (mode == AttachMode::kReadOnly) volume.is_read_only = true;
+  if (volume.is_read_only && mode != AttachMode::kForced) co_return volume;
+  conditions.set_volume_id(volume.id);
+  conditions.set_is_forced(mode == AttachMode::kForced);
+  proto::Command command;
+  *command.mutable_access()->mutable_attach_volume() = conditions;
+  const Status status = co_await get_volume_client(volume).execute_command(command);
   if (!status) co_return forward_error(status);
   co_return volume;
 }
 
 PoolClient& ClusterClient::get_volume_client(const VolumeDescription& volume) {
   auto& client = volume_clients_[{volume.pool.get_pool().name, volume.id}];
-  if (!client) client = create_volume_client(runtime_, pools_, volume.pool, volume.id);
+  if (!client)
+    client = create_volume_client(runtime_, pools_, volume.pool, volume.id,
+                                  {volume.name, volume.identity});
   return *client;
 }
 
@@ -108,11 +152,25 @@ Task<Result<VolumeDescription>> ClusterClient::search_pools(std::vector<PoolLoca
   std::vector<Task<>> queries;
   queries.reserve(pools.size());
   for (const PoolLocator& pool : pools) {
-    queries.push_back(query_pool(create_pool_client(runtime_, pool, options), pool, name, search));
+    auto client = create_pool_client(runtime_, pool, options);
+    search.unanswered_clients[pool.get_pool().name] = client.get();
+    queries.push_back(query_pool(std::move(client), pool, name, search));
   }
   while (!search.result && std::ranges::any_of(queries, &Task<>::is_running)) {
     co_await search.condition.wait();
   }
+  const auto may_answer = [this](const auto& entry) {
+    return !silent_pool_names_.contains(entry.first) &&
+           !entry.second->get_statistics().is_pool_offline;
+  };
+  const TimePoint deadline = runtime_.get_time() + kDuplicateSearchTimeout;
+  while (runtime_.get_time() < deadline &&
+         std::ranges::any_of(search.unanswered_clients, may_answer)) {
+    co_await search.condition.wait(kDuplicatePollInterval);
+  }
+  for (const PoolLocator& pool : pools) silent_pool_names_.erase(pool.get_pool().name);
+  for (const auto& entry : search.unanswered_clients) silent_pool_names_.insert(entry.first);
+  if (!search.uniqueness) co_return forward_error(search.uniqueness);
   co_return search.result;
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,7 +19,10 @@ struct VolumeDescription {
   uint64_t size_bytes = 0;
   bool is_read_only = false;
   proto::VolumeIdentity identity;
+  std::vector<std::string> writer_names;  // Empty for a registered host.
 };
+
+using VolumeLocator = Task<Result<PoolLocator>> (*)(Clock&, const ClusterConfig&, std::string);
 
 struct ClusterClientOptions {
   // How long find_volume() waits for each answer of a pool. The default outlasts a takeover.
@@ -26,7 +30,7 @@ struct ClusterClientOptions {
   // For the clients that get_pool_client() returns.
   PoolClientOptions pool_options;
   // Returns the pool of a volume, so that find_volume() need not connect to every pool.
-  Task<Result<PoolLocator>> (*locate_volume)(Clock&, const ClusterConfig&, std::string) = nullptr;
+  VolumeLocator locate_volume = nullptr;
 };
 
 // A host's access to volumes by name. Not thread-safe. cluster must outlive it, and it must outlive
@@ -36,10 +40,15 @@ class ClusterClient {
   ClusterClient(Runtime& runtime, const ClusterConfig& cluster, ClusterClientOptions options = {});
 
   // Finds a volume or snapshot. If locate_volume is absent, fails or is out of date, asks every
-  // pool and returns as soon as one reports it.
+  // pool. It then fails if two pools have different volumes of that name, but waits only briefly
+  // for the other pools once one has reported it.
   Task<Result<VolumeDescription>> find_volume(std::string name);
   // Finds the volume and, unless it is read-only, takes its writer claim until close_sessions().
   Task<Result<VolumeDescription>> attach_volume(std::string name, AttachMode mode);
+  // The two steps of attach_volume(). The second sets the volume_id and is_forced of conditions.
+  Task<Result<VolumeDescription>> find_mapped_volume(std::string name);
+  Task<Result<VolumeDescription>> claim_volume(VolumeDescription volume, AttachMode mode,
+                                               proto::AccessCommand::AttachVolume conditions = {});
 
   // Returns the client for reads and writes on pool, which is created by the first call.
   // find_volume() uses temporary clients, and leaves no connection or session behind.
@@ -57,6 +66,8 @@ class ClusterClient {
   const ClusterConfig& cluster_;
   ClusterClientOptions options_;
   TimePoint next_lookup_time_ = TimePoint::min();
+  // The pools that did not answer the last search, for which the next one does not wait.
+  std::set<std::string> silent_pool_names_;
   std::shared_ptr<PoolClientSet> pools_ =
       std::make_shared<PoolClientSet>(runtime_, cluster_, options_.pool_options);
   // The key is the pool name and the volume ID.

@@ -48,6 +48,14 @@ void OwnerChannel::close() {
   }
 }
 
+bool OwnerChannel::is_pool_offline() const {
+  const auto has_offline_reason = [](const Path& path) {
+    return path.announcement && !path.announcement->offline_reason().empty();
+  };
+  return !has_owner() &&
+         (std::ranges::any_of(paths_, has_offline_reason) || (paths_[0].error && paths_[1].error));
+}
+
 std::string OwnerChannel::describe_stall() const {
   if (owner_path_) {
     return fmt::format("its owner {} has not answered", get_controller_name(*owner_path_));

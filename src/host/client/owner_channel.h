@@ -39,6 +39,8 @@ class OwnerChannel {
 
   [[nodiscard]] Epoch get_epoch() const { return epoch_; }
   [[nodiscard]] bool is_relayed() const { return owner_path_ == &paths_[kRelayPathIndex]; }
+  // True if no owner is known, and a controller says why or no controller can be reached.
+  [[nodiscard]] bool is_pool_offline() const;
   // Returns the likely reason why requests are not being answered.
   [[nodiscard]] std::string describe_stall() const;
 

@@ -21,7 +21,7 @@ class SessionClient final : public PoolClient {
       : clock_(runtime),
         options_(std::move(options)),
         incarnation_(runtime.generate_random()),
-        dispatcher_(runtime, pool, options_, [this] { session_task_ = establish_session(); }),
+        dispatcher_(runtime, pool, options_, std::bind_front(&SessionClient::repair_session, this)),
         session_condition_(runtime) {}
 
   void read(VolumeId volume_id, uint64_t offset, MutableByteSpan destination,
@@ -174,11 +174,30 @@ class SessionClient final : public PoolClient {
   }
 
   void start_session() {
-    if (!std::exchange(is_session_started_, true)) session_task_ = establish_session();
+    if (!std::exchange(is_session_started_, true)) {
+      session_task_ = establish_session(open_and_fence());
+    }
   }
 
-  Task<> establish_session() {
-    Status status = co_await open_and_fence();
+  void repair_session(ErrorCode refusal) {
+    session_task_ = establish_session(refusal == ErrorCode::kWritesSuspended ? resume_writes()
+                                                                             : open_and_fence());
+  }
+
+  Task<Status> resume_writes() {
+    const ClientId client_id = get_statistics().client_id;
+    dispatcher_.set_session(client_id, /*is_ready=*/false);
+    proto::Command command;
+    command.mutable_access()->mutable_resume_writes();
+    const auto reply = co_await exchange_message(HostOpcode::kCommand, command.SerializeAsString(),
+                                                 Purpose::kSession);
+    if (!reply) co_return forward_error(reply);
+    dispatcher_.set_session(client_id, /*is_ready=*/true);
+    co_return Status();
+  }
+
+  Task<> establish_session(Task<Status> first_attempt) {
+    Status status = co_await first_attempt;
     while (!status && status.error().code == ErrorCode::kSessionExpired) {
       status = co_await open_and_fence();
     }
@@ -189,6 +208,8 @@ class SessionClient final : public PoolClient {
   Task<Status> open_and_fence() {
     proto::OpenSession request;
     request.set_instance_name(options_.instance_name);
+    request.set_origin(options_.origin);
+    request.set_can_resume_writes(options_.instance_name.empty());
     request.set_incarnation(incarnation_);
     request.set_expired_client_id(
         std::max(get_statistics().client_id, options_.last_older_client_id));

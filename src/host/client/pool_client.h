@@ -13,8 +13,11 @@ namespace pairstore {
 
 struct PoolClientOptions {
   // Stable across restarts of this client. If it is not empty, the client fences every earlier
-  // incarnation with the same name before it sends its first read, write or command.
+  // incarnation with the same name before it sends its first read, write or command. Otherwise
+  // no write that it has left unanswered is applied after another client has attached the volume.
   std::string instance_name;
+  // With the cluster file, the machine or gateway that writes. See protocol/writer_name.h.
+  std::string origin;
   // Without a timeout a request waits until the pool answers it. A write that fails with kTimeout
   // has an unknown outcome, but is never applied after a write that is submitted after the failure.
   std::optional<Duration> request_timeout;
@@ -35,6 +38,7 @@ struct PoolClientStatistics {
   Epoch epoch = 0;            // The highest that an owner has announced.
   uint64_t resend_count = 0;  // Transmissions of a request ID after its first.
   bool is_relayed = false;    // The owner is reached through its partner.
+  bool is_pool_offline = false;
 };
 
 // The failover client of one pool. It stays connected to both controllers and resends unanswered

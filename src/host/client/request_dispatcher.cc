@@ -22,12 +22,12 @@ constexpr Duration kCompletionDelay = std::chrono::microseconds(1);
 
 RequestDispatcher::RequestDispatcher(Runtime& runtime, const PoolLocator& pool,
                                      const PoolClientOptions& options,
-                                     Callback<> on_session_expired)
+                                     Callback<ErrorCode> on_session_refused)
     : clock_(runtime),
       pool_name_(pool.get_pool().name),
       request_timeout_(options.request_timeout),
       accepts_deferral_(options.accepts_deferral),
-      on_session_expired_(std::move(on_session_expired)),
+      on_session_refused_(std::move(on_session_refused)),
       channel_(runtime, pool,
                {.on_new_owner = [this] { resend_requests(/*is_retry_only=*/false); },
                 .on_reply = std::bind_front(&RequestDispatcher::handle_reply, this),
@@ -73,6 +73,7 @@ void RequestDispatcher::cancel_operations(VolumeId volume_id) {
 void RequestDispatcher::set_session(ClientId client_id, bool is_ready) {
   client_id_ = client_id;
   is_session_ready_ = is_ready;
+  ready_sequence_number_ = window_.get_first_unanswered() + window_.get_requests().size();
   channel_.set_keepalive_client_id(client_id);
   send_new_requests();
 }
@@ -107,7 +108,8 @@ PoolClientStatistics RequestDispatcher::get_statistics() const {
   return {.client_id = client_id_,
           .epoch = channel_.get_epoch(),
           .resend_count = resend_count_,
-          .is_relayed = channel_.is_relayed()};
+          .is_relayed = channel_.is_relayed(),
+          .is_pool_offline = channel_.is_pool_offline()};
 }
 
 void RequestDispatcher::send_new_requests() {
@@ -178,6 +180,8 @@ void RequestDispatcher::handle_error(Request& request, Error error) {
   stall_detector_.record_activity();
   if (error.code == ErrorCode::kDeferred) {
     handle_deferral(request, error);
+  } else if (error.code == ErrorCode::kWritesSuspended) {
+    handle_write_suspension(request);
   } else if (error.code == ErrorCode::kFenced) {
     fail_permanently(error);
   } else if (error.code == ErrorCode::kSessionExpired && request.get_operation().needs_session) {
@@ -221,7 +225,16 @@ void RequestDispatcher::handle_session_expiry(Request& request) {
     record_probe("client.reissued_after_expiry");
     window_.reissue_request(request);
   }
-  if (is_session_ready_ && expired_id == client_id_) on_session_expired_();
+  if (is_session_ready_ && expired_id == client_id_)
+    on_session_refused_(ErrorCode::kSessionExpired);
+}
+
+// The refusal is journaled, so no transmission of the request can be applied.
+void RequestDispatcher::handle_write_suspension(Request& request) {
+  const bool is_current = request.header.sequence_number >= ready_sequence_number_;
+  record_probe("client.reissued_after_suspension");
+  window_.reissue_request(request);
+  if (is_session_ready_ && is_current) on_session_refused_(ErrorCode::kWritesSuspended);
 }
 
 void RequestDispatcher::expire_operations() {

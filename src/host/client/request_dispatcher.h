@@ -12,9 +12,9 @@ namespace pairstore {
 // retrying as necessary. Its owner manages the session.
 class RequestDispatcher {
  public:
-  // on_session_expired reports that the pool no longer knows the session that is ready.
+  // on_session_refused reports kSessionExpired or kWritesSuspended for the session that is ready.
   RequestDispatcher(Runtime& runtime, const PoolLocator& pool, const PoolClientOptions& options,
-                    Callback<> on_session_expired);
+                    Callback<ErrorCode> on_session_refused);
 
   void submit_operation(Operation operation);
   void submit_without_timeout(Operation operation);
@@ -48,6 +48,7 @@ class RequestDispatcher {
   void handle_deferral(Request& request, const Error& error);
   void resume_deferred_volumes();
   void handle_session_expiry(Request& request);
+  void handle_write_suspension(Request& request);
   void expire_operations();
   void run_completions();
   void check_progress();
@@ -57,12 +58,14 @@ class RequestDispatcher {
   std::optional<Duration> request_timeout_;
   bool accepts_deferral_;
   std::optional<Logger> logger_;
-  Callback<> on_session_expired_;
+  Callback<ErrorCode> on_session_refused_;
   RequestWindow window_;
   OwnerChannel channel_;
   Status status_;
   ClientId client_id_ = 0;
   bool is_session_ready_ = false;
+  // Earlier requests were sent before the session last became ready.
+  uint64_t ready_sequence_number_ = 0;
   uint64_t resend_count_ = 0;
   InactivityTimer stall_detector_;
   std::string logged_stall_reason_;  // Empty unless a stall has been logged and has not ended.

@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "host/client/request_window.h"
+#include "protocol/volume_identity.h"
 #include "protocol/volume_rules.h"
 #include "runtime/condition.h"
 
@@ -13,9 +14,10 @@ constexpr size_t kMaxUnfinishedPartCount = RequestWindow::kQueueBudget / kMaxTra
 class VolumeClient final : public PoolClient {
  public:
   VolumeClient(Clock& clock, std::shared_ptr<PoolClientSet> pools, const PoolLocator& pool,
-               VolumeId volume_id)
+               VolumeId volume_id, ExpectedVolume expected)
       : pools_(std::move(pools)),
         original_id_(volume_id),
+        expected_(std::move(expected)),
         location_{&pools_->get_client(pool), volume_id},
         refusal_condition_(clock),
         tracking_task_(track_location()) {}
@@ -87,7 +89,7 @@ class VolumeClient final : public PoolClient {
 
   Task<Status> execute_command(proto::Command command) override {
     if (command.access().has_attach_volume()) {
-      return attach_at_location(command.access().attach_volume().is_forced());
+      return attach_at_location(std::move(command));
     }
     return location_.client->execute_command(std::move(command));
   }
@@ -209,9 +211,10 @@ class VolumeClient final : public PoolClient {
     refusal_condition_.notify_all();
   }
 
-  Task<Status> attach_at_location(bool is_forced) {
+  Task<Status> attach_at_location(proto::Command command) {
     while (true) {
-      Status status = co_await location_.client->attach_volume(location_.volume_id, is_forced);
+      command.mutable_access()->mutable_attach_volume()->set_volume_id(location_.volume_id);
+      Status status = co_await location_.client->execute_command(command);
       if (status) is_attached_ = true;
       if (!has_moved(status)) co_return status;
       status = co_await update_location();
@@ -250,18 +253,48 @@ class VolumeClient final : public PoolClient {
     // that follows this query covers the session's client ID.
     query.set_move_id(result->redirect().move_id());
     query.set_locate_volume_id(result->redirect().volume_id());
+    const Location destination{.client = *client, .volume_id = result->redirect().volume_id()};
+    const auto identity_check = check_identity(destination);
     const auto admission = co_await (*client)->query_move(query);
+    const Status identity = co_await identity_check;
+    if (!admission && admission.error().code == ErrorCode::kNotFound) {
+      const bool is_reverted = co_await is_move_reverted(source, query.move_id());
+      if (is_reverted) co_return Status();
+    }
     if (location_ != source) co_return Status();
     if (!admission) co_return forward_error(admission);
-    location_ = {.client = *client, .volume_id = result->redirect().volume_id()};
+    if (!identity) co_return identity;
+    location_ = destination;
     // The writer claim has moved too. Joining it lets the end of the new session release it.
     if (is_attached_)
       attachment_ = location_.client->attach_volume(location_.volume_id, /*is_forced=*/false);
     co_return status;
   }
 
+  // The destination may have lost data before this client had a connection there.
+  Task<Status> check_identity(Location destination) {
+    if (expected_.name.empty()) co_return Status();
+    const auto result = co_await destination.client->query_volumes(expected_.name);
+    if (!result) co_return forward_error(result);
+    // A volume that has moved on is compared in its next pool.
+    if (result->volumes().empty() || result->volumes(0).id() != destination.volume_id) {
+      co_return Status();
+    }
+    co_return check_volume_identity(expected_.name, expected_.identity,
+                                    result->volumes(0).identity());
+  }
+
+  // The source takes a volume back if the destination has lost it in a rollback.
+  static Task<bool> is_move_reverted(Location source, uint64_t move_id) {
+    proto::MoveQuery query;
+    query.set_locate_volume_id(source.volume_id);
+    const auto result = co_await source.client->query_move(query);
+    co_return result && result->redirect().move_id() != move_id;
+  }
+
   std::shared_ptr<PoolClientSet> pools_;
   VolumeId original_id_;
+  ExpectedVolume expected_;
   Location location_;
   std::list<Request> requests_;
   std::list<Request> unused_requests_;  // Recycled, so that a request allocates nothing.
@@ -275,8 +308,10 @@ class VolumeClient final : public PoolClient {
 }  // namespace
 
 std::unique_ptr<PoolClient> create_volume_client(Clock& clock, std::shared_ptr<PoolClientSet> pools,
-                                                 const PoolLocator& pool, VolumeId volume_id) {
-  return std::make_unique<VolumeClient>(clock, std::move(pools), pool, volume_id);
+                                                 const PoolLocator& pool, VolumeId volume_id,
+                                                 ExpectedVolume expected) {
+  return std::make_unique<VolumeClient>(clock, std::move(pools), pool, volume_id,
+                                        std::move(expected));
 }
 
 }  // namespace pairstore

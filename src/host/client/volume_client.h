@@ -7,6 +7,12 @@ namespace pairstore {
 // An idle host follows a move within this time, after which the source pair can be removed.
 inline constexpr Duration kLocationCheckInterval = std::chrono::seconds(5);
 
+// What a client compares with the volume that it finds in a move's destination.
+struct ExpectedVolume {
+  std::string name;  // If it is empty, nothing is compared.
+  proto::VolumeIdentity identity;
+};
+
 // Returns a client of whichever pool holds one volume, which follows the volume's moves. Its caller
 // identifies the volume by volume_id, its ID in `pool`, also after a move. A request that the old
 // pool refuses with kMoved was not applied there, and is issued again in the new one.
@@ -14,6 +20,7 @@ inline constexpr Duration kLocationCheckInterval = std::chrono::seconds(5);
 // close_session() closes all of `pools`. Once the result is destroyed with unfinished requests,
 // `pools` must be destroyed too before the event loop continues.
 std::unique_ptr<PoolClient> create_volume_client(Clock& clock, std::shared_ptr<PoolClientSet> pools,
-                                                 const PoolLocator& pool, VolumeId volume_id);
+                                                 const PoolLocator& pool, VolumeId volume_id,
+                                                 ExpectedVolume expected = {});
 
 }  // namespace pairstore

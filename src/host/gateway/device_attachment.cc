@@ -1,5 +1,11 @@
 #include "host/gateway/device_attachment.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "host/gateway/gateway_identity.h"
+#include "protocol/volume_identity.h"
+
 namespace pairstore {
 namespace {
 
@@ -8,14 +14,26 @@ constexpr std::chrono::milliseconds kPollInterval(100);
 // udev opens the device briefly after each writer has closed it.
 constexpr std::chrono::milliseconds kDetachTimeout(1000);
 
+// A backend is pairstore:NAME:UUID:CONTENT_ID. Release 0.1.0 wrote pairstore:NAME.
+std::string format_backend(const std::string& volume_name, const proto::VolumeIdentity& identity) {
+  const std::string backend = fmt::format("{}{}", kBackendPrefix, volume_name);
+  if (identity.uuid().empty()) return backend;
+  return fmt::format("{}:{}:{}", backend, format_volume_uuid(identity), identity.content_id());
+}
+
+// Returns NAME, UUID and CONTENT_ID, which are empty if absent.
+std::vector<std::string> split_backend(const std::string& backend) {
+  std::vector<std::string> fields = absl::StrSplit(backend.substr(kBackendPrefix.size()), ':');
+  fields.resize(3);
+  return fields;
+}
+
 }  // namespace
 
-DeviceAttachment::DeviceAttachment(const KernelDevice& device, const std::string& volume_name,
-                                   std::string socket_path)
+DeviceAttachment::DeviceAttachment(const KernelDevice& device, const std::string& volume_name)
     : device_(device),
       volume_name_(volume_name),
-      backend_(fmt::format("{}{}", kBackendPrefix, volume_name)),
-      socket_path_(std::move(socket_path)) {}
+      socket_path_(make_device_socket_path(device.get_name())) {}
 
 Status DeviceAttachment::check_availability() const {
   const std::string path = device_.get_path();
@@ -26,7 +44,7 @@ Status DeviceAttachment::check_availability() const {
                       "{} is busy: another NBD client has connected it; choose another device",
                       path);
   }
-  const std::string volume_name = backend->substr(kBackendPrefix.size());
+  const std::string volume_name = split_backend(*backend).front();
   if (connect_to_gateway(socket_path_)) {
     return make_error(
         ErrorCode::kAlreadyExists,
@@ -34,7 +52,7 @@ Status DeviceAttachment::check_availability() const {
         "choose another device",
         path, volume_name);
   }
-  if (backend == backend_) return {};
+  if (volume_name == volume_name_) return {};
   return make_error(
       ErrorCode::kAlreadyExists,
       "{} is busy: it waits for the gateway of volume '{}'; attach that volume again or "
@@ -42,8 +60,21 @@ Status DeviceAttachment::check_availability() const {
       path, volume_name);
 }
 
-Status DeviceAttachment::attach_device() {
-  const bool is_reconnection = is_attached();
+std::optional<proto::VolumeIdentity> DeviceAttachment::read_attached_identity() const {
+  const auto backend = device_.read_backend();
+  if (!backend || !backend->starts_with(kBackendPrefix)) return std::nullopt;
+  const std::vector<std::string> fields = split_backend(*backend);
+  proto::VolumeIdentity identity;
+  identity.set_uuid(Uuid::from_text(fields[1]).value_or(Uuid()).to_bytes());
+  uint64_t content_id = 0;
+  if (absl::SimpleAtoi(fields[2], &content_id)) identity.set_content_id(content_id);
+  return identity;
+}
+
+Status DeviceAttachment::attach_device(const proto::VolumeIdentity& identity) {
+  const auto attached_identity = read_attached_identity();
+  const bool is_reconnection = attached_identity.has_value();
+  backend_ = format_backend(volume_name_, attached_identity.value_or(identity));
   if (Status status = connect_device(is_reconnection); !status) return status;
   logger_.log_info("serving {} on {}{}", volume_name_, device_.get_path(),
                    is_reconnection ? ", which was still attached" : "");
@@ -55,16 +86,26 @@ Status DeviceAttachment::attach_device() {
 Status DeviceAttachment::release_device() {
   reconnect_thread_ = {};
   if (!is_attached()) return {};
-  if (Status status = device_.disconnect_on_last_close(backend_); !status) return status;
-  for (auto count = kDetachTimeout / kPollInterval; count > 0 && is_attached(); --count) {
-    std::this_thread::sleep_for(kPollInterval);
-  }
+  if (Status status = detach_on_last_close(); !status) return status;
   if (is_attached()) {
     logger_.log_warning(
         "{0} is in use and stays attached; its I/O waits for 'pairstore attach {1} --device {0}'",
         device_.get_path(), volume_name_);
   } else {
     logger_.log_info("detached {}", device_.get_path());
+  }
+  return {};
+}
+
+bool DeviceAttachment::detach_unused_device() {
+  backend_ = device_.read_backend().value_or("");
+  return detach_on_last_close() && !is_attached();
+}
+
+Status DeviceAttachment::detach_on_last_close() const {
+  if (Status status = device_.disconnect_on_last_close(backend_); !status) return status;
+  for (auto count = kDetachTimeout / kPollInterval; count > 0 && is_attached(); --count) {
+    std::this_thread::sleep_for(kPollInterval);
   }
   return {};
 }

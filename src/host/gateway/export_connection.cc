@@ -39,6 +39,14 @@ Result<FileDescriptor> connect_to_gateway(const std::string& socket_path) {
   return socket;
 }
 
+bool is_socket_unused(const std::string& socket_path) {
+  const auto addresses = resolve_address({.host = socket_path}, NameLookup::kDisabled);
+  const FileDescriptor socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  return addresses &&
+         connect(socket.get(), addresses->front().get(), addresses->front().size) != 0 &&
+         (errno == ENOENT || errno == ECONNREFUSED);
+}
+
 Result<ExportConnection> open_export_connection(const std::string& socket_path) {
   auto socket = connect_to_gateway(socket_path);
   if (!socket) return forward_error(socket);

@@ -1,14 +1,11 @@
 #include "host/gateway/gateway.h"
 
 #include <sys/prctl.h>
-#include <sys/utsname.h>
 
-#include <filesystem>
-#include <fstream>
 #include <future>
 
 #include "base/logger.h"
-#include "host/gateway/device_attachment.h"
+#include "host/gateway/reconnect_guard.h"
 #include "host/gateway/worker_group.h"
 #include "host/nbd/nbd_server.h"
 #include "runtime/process/process_environment.h"
@@ -17,22 +14,6 @@ namespace pairstore {
 namespace {
 
 constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
-
-// Two gateways cannot listen on one path of one machine, so an equal name implies a restart.
-Result<std::string> make_instance_name(const std::string& socket_path) {
-  std::error_code error;
-  std::filesystem::path path = std::filesystem::absolute(socket_path, error);
-  if (!error) path = std::filesystem::weakly_canonical(path, error);
-  if (error) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot resolve the socket path '{}': {}",
-                      socket_path, error.message());
-  }
-  utsname system{};
-  uname(&system);
-  std::string machine_id;  // Stays empty in a container without this file.
-  std::ifstream("/etc/machine-id") >> machine_id;
-  return fmt::format("nbd:{}:{}:{}", system.nodename, machine_id, path.string());
-}
 
 void wait_for_stop_signal() {
   while (wait_for_signal() != SignalRequest::kStop) {
@@ -44,15 +25,15 @@ Status serve_volumes(std::span<const VolumeDescription> volumes, const std::stri
                      const std::optional<Address>& metrics_address,
                      const std::function<Status()>& wait_for_stop,
                      const DeviceAttachment* attachment = nullptr) {
-  const auto instance_name = make_instance_name(socket_path);
-  if (!instance_name) return forward_error(instance_name);
+  const auto identity = make_gateway_identity(socket_path);
+  if (!identity) return forward_error(identity);
   const ProcessEnvironment environment;
   const auto runtime = UringRuntime::create();
   if (!runtime) return forward_error(runtime);
   const NbdLimits limits;
   std::vector<MetricSource> metric_sources{
       {.runtime = runtime->get(), .labels = {{"loop", "listener"}}}};
-  auto workers = start_worker_group(**runtime, volumes, *instance_name, limits, metric_sources);
+  auto workers = start_worker_group(**runtime, volumes, *identity, limits, metric_sources);
   if (!workers) return forward_error(workers);
 
   ClusterClient handshake_client(**runtime, *volumes.front().pool.cluster);
@@ -60,8 +41,9 @@ Status serve_volumes(std::span<const VolumeDescription> volumes, const std::stri
   for (const VolumeDescription& volume : volumes) {
     exports.push_back(make_export(handshake_client, volume));
   }
-  const auto server =
-      start_nbd_server(**runtime, {.host = socket_path}, exports, limits, std::move(*workers));
+  const auto server = start_nbd_server(
+      **runtime, {.host = socket_path}, exports, limits,
+      create_reconnect_guard(std::move(*workers), volumes, socket_path, (*runtime)->get_boot_id()));
   if (!server) return forward_error(server);
   const auto metrics_server =
       metrics_address ? start_metrics_server(*metrics_address, metric_sources) : nullptr;
@@ -93,22 +75,20 @@ Status run_socket_gateway(std::span<const VolumeDescription> volumes,
   });
 }
 
-Status run_device_gateway(const VolumeDescription& volume, const KernelDevice& device,
+Status run_device_gateway(const VolumeDescription& volume, DeviceAttachment& attachment,
                           const std::optional<Address>& metrics_address) {
   // Otherwise an allocation here could wait for writeback to the device. Threads inherit the flag.
   if (prctl(PR_SET_IO_FLUSHER, 1UL, 0UL, 0UL, 0UL) != 0) {
     return make_error(ErrorCode::kPermissionDenied, "cannot serve {}: {}; run as root",
-                      device.get_path(), describe_errno());
+                      attachment.get_device_path(), describe_errno());
   }
-  const std::string socket_path = fmt::format("/run/pairstore-{}.sock", device.get_name());
-  DeviceAttachment attachment(device, volume.name, socket_path);
-  if (Status status = attachment.check_availability(); !status) return status;
   const auto use_device = [&] {
-    if (Status status = attachment.attach_device(); !status) return status;
+    if (Status status = attachment.attach_device(volume.identity); !status) return status;
     wait_for_stop_signal();
     return attachment.release_device();
   };
-  return serve_volumes({&volume, 1}, socket_path, metrics_address, use_device, &attachment);
+  return serve_volumes({&volume, 1}, attachment.get_socket_path(), metrics_address, use_device,
+                       &attachment);
 }
 
 }  // namespace pairstore

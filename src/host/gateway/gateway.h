@@ -1,7 +1,7 @@
 #pragma once
 
 #include "host/client/cluster_client.h"
-#include "host/gateway/kernel_device.h"
+#include "host/gateway/device_attachment.h"
 
 namespace pairstore {
 
@@ -9,7 +9,7 @@ namespace pairstore {
 Status run_socket_gateway(std::span<const VolumeDescription> volumes,
                           const std::string& socket_path,
                           const std::optional<Address>& metrics_address);
-Status run_device_gateway(const VolumeDescription& volume, const KernelDevice& device,
+Status run_device_gateway(const VolumeDescription& volume, DeviceAttachment& attachment,
                           const std::optional<Address>& metrics_address);
 
 }  // namespace pairstore

@@ -15,10 +15,10 @@ constexpr size_t kMaxWorkerCount = 8;
 class Worker final : public nbd::ConnectionServer {
  public:
   Worker(UringRuntime& listener_runtime, std::unique_ptr<UringRuntime> runtime,
-         std::span<const VolumeDescription> volumes, const std::string& instance_name,
+         std::span<const VolumeDescription> volumes, const GatewayIdentity& identity,
          const NbdLimits& limits)
       : runtime_(std::move(runtime)),
-        server_(*runtime_, create_exports(volumes, instance_name), limits),
+        server_(*runtime_, create_exports(volumes, identity), limits),
         task_runner_(std::bind_front(&UringRuntime::post, runtime_.get()),
                      std::bind_front(&UringRuntime::post, &listener_runtime)),
         thread_([this] { runtime_->run(); }) {}
@@ -68,11 +68,13 @@ class Worker final : public nbd::ConnectionServer {
   }
 
   std::vector<NbdExport> create_exports(std::span<const VolumeDescription> volumes,
-                                        const std::string& instance_name) {
+                                        const GatewayIdentity& identity) {
     std::vector<NbdExport> exports;
     for (const VolumeDescription& volume : volumes) {
       const ClusterClientOptions options{
-          .pool_options = {.instance_name = fmt::format("{}:{}", instance_name, volume.name)}};
+          .pool_options = {
+              .instance_name = fmt::format("{}:{}", identity.instance_name, volume.name),
+              .origin = identity.origin}};
       exports.push_back(
           make_export(clients_.emplace_back(*runtime_, *volume.pool.cluster, options), volume));
       pool_clients_.emplace_back(volume.pool.get_pool().name, exports.back().client);
@@ -137,7 +139,7 @@ NbdExport make_export(ClusterClient& client, const VolumeDescription& volume) {
 
 Result<std::unique_ptr<nbd::ConnectionServer>> start_worker_group(
     UringRuntime& listener_runtime, std::span<const VolumeDescription> volumes,
-    const std::string& instance_name, NbdLimits limits, std::vector<MetricSource>& metric_sources) {
+    const GatewayIdentity& identity, NbdLimits limits, std::vector<MetricSource>& metric_sources) {
   // Half of the cores are left to the NBD clients.
   const size_t worker_count =
       std::min(volumes.size(),
@@ -152,7 +154,7 @@ Result<std::unique_ptr<nbd::ConnectionServer>> start_worker_group(
     auto runtime = UringRuntime::create();
     if (!runtime) return forward_error(runtime);
     workers.push_back(std::make_unique<Worker>(listener_runtime, std::move(*runtime),
-                                               worker_volumes, instance_name, limits));
+                                               worker_volumes, identity, limits));
     metric_sources.push_back(workers.back()->make_metric_source(workers.size() - 1));
   }
   return std::make_unique<WorkerGroup>(std::move(workers));

@@ -1,6 +1,7 @@
 #include "pairstore/client.h"
 
 #include "config/config_file.h"
+#include "host/client/local_machine.h"
 #include "host/library/client_thread.h"
 #include "protocol/api/volume_locator.h"
 #include "protocol/volume_rules.h"
@@ -110,6 +111,7 @@ Result<std::unique_ptr<Cluster>> open_cluster(const std::string& config_path,
   const ClusterClientOptions client_options{
       .control_timeout = options.open_timeout,
       .pool_options = {.instance_name = options.instance_name,
+                       .origin = read_local_machine().get_origin(),
                        .request_timeout = options.request_timeout,
                        .is_logging_enabled = false},
       .locate_volume = locate_volume_with_manager};

@@ -192,18 +192,20 @@ class Negotiation final : private StreamHandler {
     const NbdExport& volume = exports_[*export_index];
     // kGo must repeat the size that kInfo has reported.
     if (result_.size_bytes != 0 && result_.export_index == export_index) co_return true;
-    const auto size_bytes = co_await query_volume_size(volume);
-    if (!size_bytes) {
-      refuse_option(OptionReplyType::kErrorUnknownExport, size_bytes.error().message);
+    const auto info = co_await query_volume(volume);
+    if (!info) {
+      refuse_option(OptionReplyType::kErrorUnknownExport, info.error().message);
       co_return false;
     }
     result_.export_index = *export_index;
     result_.is_read_only = volume.is_read_only;
-    result_.size_bytes = *size_bytes;
+    result_.size_bytes = info->size_bytes();
+    result_.identity = info->identity();
+    result_.writer_change_count = info->writer_change_count();
     co_return true;
   }
 
-  static Task<Result<uint64_t>> query_volume_size(const NbdExport& volume) {
+  static Task<Result<proto::VolumeInfo>> query_volume(const NbdExport& volume) {
     const auto query = volume.client->query_volumes(volume.name);
     const auto result = co_await query;
     if (!result) co_return forward_error(result);
@@ -212,7 +214,7 @@ class Negotiation final : private StreamHandler {
                            "volume '{}' was deleted or unmapped after it was attached",
                            volume.name);
     }
-    co_return result->volumes(0).size_bytes();
+    co_return result->volumes(0);
   }
 
   [[nodiscard]] ExportInfo get_export_info() const {

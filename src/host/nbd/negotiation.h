@@ -12,6 +12,12 @@ struct NegotiatedExport {
   bool is_read_only = false;
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  // The volume as of the handshake. See proto::VolumeInfo.
+  proto::VolumeIdentity identity;
+  uint64_t writer_change_count = 0;
+  // Errors for every write, and for every request, of a client that has outdated cached data.
+  Status write_permission;
+  Status read_permission;
 };
 
 // Runs the fixed newstyle handshake. On success stream is paused and needs a new handler. After an

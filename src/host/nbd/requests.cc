@@ -63,7 +63,10 @@ Status validate_request(const RequestHeader& request, const NegotiatedExport& ne
                       std::to_underlying(command), request.flags.get());
   }
   if (command == Command::kFlush) return {};
-  if (negotiated.is_read_only && command != Command::kRead && command != Command::kBlockStatus) {
+  if (!negotiated.read_permission) return negotiated.read_permission;
+  const bool is_write = command != Command::kRead && command != Command::kBlockStatus;
+  if (is_write && !negotiated.write_permission) return negotiated.write_permission;
+  if (is_write && negotiated.is_read_only) {
     return make_error(ErrorCode::kReadOnly, "a snapshot is read-only; clone it to change it");
   }
   if ((command == Command::kRead || command == Command::kWrite) && length > kMaxPayloadSize) {

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <ctime>
+#include <random>
 
 #include "protocol/api/json.h"
 #include "protocol/volume_rules.h"
@@ -17,6 +18,7 @@ constexpr std::time_t kRequestIdLifetimeSeconds = 24 * 3600;
 // Decides only when an intent is resolved. Resolving that of a live manager makes it retry.
 constexpr Duration kIntentTimeout = std::chrono::seconds(1);
 constexpr Duration kIntentPollInterval = std::chrono::milliseconds(10);
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
 constexpr size_t kMinAttemptCount = 4;
 
 struct Intent {
@@ -30,6 +32,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Intent, name, pool, kind, request_key, nonce)
 
 std::string make_key(const char* prefix, const std::string& name) {
   return prefix + split_snapshot_name(name).first;
+}
+
+// Commands without a manager fence each other, and would do so forever if they retried in step.
+void wait_before_retry(size_t attempt_count, SteadyClock::duration attempt_duration) {
+  const auto max_delay = std::min<SteadyClock::duration>(
+      attempt_duration * (1U << std::min<size_t>(attempt_count, 6)), kMaxRetryDelay);
+  std::random_device device;
+  std::this_thread::sleep_for(max_delay * std::uniform_real_distribution<double>()(device));
 }
 
 }  // namespace
@@ -51,6 +61,7 @@ Status ChangeExecutor::execute_change(const Change& change, const std::string& r
     const Result<NameState> state = read_unlocked_state(change.name, unique_id, timeout);
     if (!state) return forward_error(state);
     if (state->is_applied) return {};
+    const auto start_time = SteadyClock::now();
     const Result<bool> is_applied = attempt_change(change, *state, timeout);
     if (has_moved(is_applied)) {
       if (++refusal_count < kMinAttemptCount) continue;
@@ -58,6 +69,10 @@ Status ChangeExecutor::execute_change(const Change& change, const std::string& r
     }
     if (!is_applied) return forward_error(is_applied);
     if (*is_applied) return {};
+    // The first attempt without a manager only fills the empty store.
+    if (count > 0 && state->membership.config->managers.empty()) {
+      wait_before_retry(count, SteadyClock::now() - start_time);
+    }
   }
   return make_error(ErrorCode::kUnavailable, "other requests keep changing '{}'; retry later",
                     change.name);
@@ -156,6 +171,10 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
   const Result<LocatedFamily> target = select_target(change, state, timeout);
   if (has_moved(target)) return false;
   if (!target) return forward_error(target);
+  if (change.choose_pool && state.membership.config->managers.empty()) {
+    const Status status = exclude_other_pools(change.name, target->pool, state.membership, timeout);
+    if (!status) return forward_error(status);
+  }
   proto::Command command = change.command;
   command.set_expected_catalog_generation(target->contents.catalog_generation());
 
@@ -185,6 +204,25 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
   }
   if (status || status.error().code == ErrorCode::kStaleRequest) return status.has_value();
   return forward_error(status);
+}
+
+Status ChangeExecutor::exclude_other_pools(const std::string& name, const PoolLocator& target,
+                                           const Membership& membership, Duration timeout) {
+  for (const PoolLocator& pool : membership.list_member_pools()) {
+    if (pool.get_pool().name == target.get_pool().name) continue;
+    const Status fenced = catalog_.fence_pool(pool, timeout);
+    const Result<LocatedFamily> family =
+        fenced ? query_target(pool, name, timeout) : forward_error(fenced);
+    if (!family) {
+      return make_error(family.error().code, "cannot check that the volume name '{}' is unused: {}",
+                        name, family.error().message);
+    }
+    if (family->contents.volumes().empty() && family->contents.moving_names().empty()) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      "volume '{}' already exists in pool {}; choose another name", name,
+                      pool.get_pool().name);
+  }
+  return {};
 }
 
 Result<LocatedFamily> ChangeExecutor::select_target(const Change& change, const NameState& state,

@@ -44,6 +44,11 @@ class ChangeExecutor {
   // Returns false if the change has certainly not been applied and must be attempted again.
   // Fails with kMoved if the pool lacked a volume or snapshot that the command names.
   Result<bool> attempt_change(const Change& change, const NameState& state, Duration timeout);
+  // For commands that share no store. Fails if a pool other than target has the name, after
+  // fencing the commands that could still create it there. Requires that the catalog generation of
+  // target has been read: of two concurrent creations, one then sees or fences the other.
+  Status exclude_other_pools(const std::string& name, const PoolLocator& target,
+                             const Membership& membership, Duration timeout);
   Result<LocatedFamily> select_target(const Change& change, const NameState& state,
                                       Duration timeout);
   Result<LocatedFamily> query_target(const Result<PoolLocator>& pool, const std::string& name,

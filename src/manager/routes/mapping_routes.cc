@@ -48,13 +48,23 @@ Result<ApiResponse> set_writer(Manager& manager, const ApiRequest& request) {
   return change_access(manager, request, command);
 }
 
+Result<ApiResponse> lift_fence(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  const std::string writer_name = body.read_string("writer");
+  if (const Status status = body.check_keys({"writer"}); !status) return forward_error(status);
+  proto::AccessCommand command;
+  command.set_unfence_writer_name(writer_name);
+  return change_access(manager, request, command);
+}
+
 }  // namespace
 
 std::vector<Route> list_mapping_routes() {
   return {{"PUT", "/v1/volumes/{name}/hosts/{host}", Role::kAdministrator, map_volume},
           {"DELETE", "/v1/volumes/{name}/hosts/{host}", Role::kAdministrator, unmap_volume},
           {"PUT", "/v1/volumes/{name}/shared", Role::kAdministrator, set_shared},
-          {"PUT", "/v1/volumes/{name}/writer", Role::kAdministrator, set_writer}};
+          {"PUT", "/v1/volumes/{name}/writer", Role::kAdministrator, set_writer},
+          {"POST", "/v1/volumes/{name}/unfence", Role::kAdministrator, lift_fence}};
 }
 
 }  // namespace pairstore

@@ -21,6 +21,13 @@ Json describe_volume(const LocatedVolume& volume) {
   for (const proto::VolumeAccess::Mapping& mapping : access.mappings()) {
     hosts.push_back({{"name", mapping.host_name()}, {"read_only", mapping.is_read_only()}});
   }
+  Json writers = Json::array();
+  for (const proto::VolumeAccess::Writer& writer : access.writers())
+    writers.push_back(writer.name());
+  Json fences = Json::array();
+  for (const proto::VolumeAccess::Fence& fence : access.fences()) {
+    if (!fence.is_lifted()) fences.push_back(fence.host_name());
+  }
   return {{"name", volume.info.name()},
           {"uuid", format_volume_uuid(volume.info.identity())},
           {"size_bytes", volume.info.size_bytes()},
@@ -30,6 +37,8 @@ Json describe_volume(const LocatedVolume& volume) {
           {"hosts", hosts},
           {"shared", access.is_shared()},
           {"writer", access.writer_host_name()},
+          {"writers", writers},
+          {"fences", fences},
           {"limits",
            {{"iops", limits.requests_per_second()},
             {"bytes_per_second", limits.bytes_per_second()},

@@ -1,5 +1,7 @@
 #include "pool/access/access_changes.h"
 
+#include <fmt/ranges.h>
+
 #include "protocol/host_rules.h"
 
 namespace pairstore {
@@ -15,8 +17,9 @@ std::string describe_detach(const PoolState& state, ClientId client_id) {
 
 std::string describe_fencing(const PoolState& state, const Volume* volume) {
   if (volume == nullptr) return "";
-  const std::string_view holder = state.get_access().get_claims().get_holder(volume->id());
-  return holder.empty() ? "" : fmt::format(", taking {} from {}", volume->name(), holder);
+  const auto writer_names = state.get_access().get_claims().list_writers(volume->id());
+  if (writer_names.empty()) return "";
+  return fmt::format(", taking {} from {}", volume->name(), fmt::join(writer_names, " and "));
 }
 
 std::string describe_host(const proto::HostRecord& host) {
@@ -32,7 +35,9 @@ std::string describe_access_command(const PoolState& state, const proto::AccessC
     case proto::AccessCommand::kAttachVolume: {
       const Volume* volume = state.get_catalog().find_by_id(command.attach_volume().volume_id());
       if (volume == nullptr) return "";
+      const std::string& replaced_name = command.attach_volume().replaced_writer_name();
       return "attach " + volume->name() +
+             (replaced_name.empty() ? "" : ", replacing " + replaced_name) +
              (command.attach_volume().is_forced() ? describe_fencing(state, volume) : "");
     }
     case proto::AccessCommand::kPutHost:
@@ -47,6 +52,8 @@ std::string describe_access_command(const PoolState& state, const proto::AccessC
     case proto::AccessCommand::kWriterHostName:
       return fmt::format("set the writer of {} to '{}'{}", name, command.writer_host_name(),
                          describe_fencing(state, state.get_catalog().find_by_name(name)));
+    case proto::AccessCommand::kUnfenceWriterName:
+      return fmt::format("lift the fence of {} from {}", command.unfence_writer_name(), name);
     default:
       return "";
   }
@@ -69,7 +76,6 @@ std::string describe_access_change(const PoolState& state, const proto::Command&
   if (command.has_restore_snapshot() && command.is_forced()) {
     std::string action = "restore snapshot " + command.restore_snapshot().name();
     for (const std::string& name : command.restore_snapshot().volume_names()) {
-      if (state.get_access().check_unclaimed(name)) continue;
       action += describe_fencing(state, catalog.find_by_name(name));
     }
     return action;

@@ -4,12 +4,15 @@
 
 #include "base/test_hooks.h"
 #include "protocol/host_rules.h"
+#include "protocol/volume_identity.h"
+#include "protocol/writer_name.h"
 
 namespace pairstore {
 
 Status AccessControl::load(const proto::AccessState& state) {
   hosts_ = {};
-  claims_ = {};
+  claims_.remove_all_volumes();
+  writer_sessions_.load(state);
   mappings_by_credential_.clear();
   mappings_by_volume_.clear();
   for (const proto::HostRecord& host : state.hosts()) {
@@ -19,10 +22,20 @@ Status AccessControl::load(const proto::AccessState& state) {
   return {};
 }
 
+void AccessControl::load_legacy_sessions(const proto::PoolMetadata& metadata) {
+  for (const proto::PoolMetadata::Session& session : metadata.sessions()) {
+    proto::OpenSession request;
+    request.set_instance_name(session.instance_name());
+    request.set_credential_id(session.credential_id());
+    begin_session(session.client_id(), request);
+  }
+}
+
 void AccessControl::save(proto::AccessState& state) const {
   for (const auto& [name, host] : hosts_.get_records()) *state.add_hosts() = host;
+  writer_sessions_.save(state);
   for (const auto& [name, volume] : catalog_.get_volumes()) {
-    proto::VolumeAccess access = describe_volume(volume.id());
+    proto::VolumeAccess access = describe_volume(volume.id(), /*includes_client_ids=*/true);
     if (access.ByteSizeLong() == 0) continue;
     proto::AccessState::Volume& entry = *state.add_volumes();
     entry.set_id(volume.id());
@@ -37,8 +50,13 @@ std::string_view AccessControl::get_host_name(CredentialId credential_id) const 
 }
 
 proto::VolumeAccess AccessControl::describe_volume(VolumeId volume_id) const {
+  return describe_volume(volume_id, /*includes_client_ids=*/false);
+}
+
+proto::VolumeAccess AccessControl::describe_volume(VolumeId volume_id,
+                                                   bool includes_client_ids) const {
   proto::VolumeAccess access;
-  claims_.save_volume(volume_id, access);
+  claims_.save_volume(volume_id, includes_client_ids, access);
   const auto mappings = mappings_by_volume_.find(volume_id);
   if (mappings == mappings_by_volume_.end()) return access;
   for (const auto& [host_name, is_read_only] : mappings->second) {
@@ -92,12 +110,14 @@ Status AccessControl::check_mapping(CredentialId credential_id, VolumeId volume_
                     volume_id, get_host_name(credential_id));
 }
 
-Status AccessControl::check_write(ClientId client_id, VolumeId volume_id) const {
+Status AccessControl::check_write(ClientId client_id, uint64_t sequence_number,
+                                  VolumeId volume_id) const {
   const SessionOwner owner = sessions_.get_owner(client_id);
   Status status = check_mapping(owner.credential_id, volume_id, /*is_write=*/true);
   const Volume* volume = catalog_.find_by_id(volume_id);
   if (!status || volume == nullptr) return status;
-  return claims_.check_write(*volume, get_writer(client_id, owner));
+  status = claims_.check_write(*volume, get_writer(client_id, owner));
+  return status ? writer_sessions_.check_write(client_id, sequence_number) : status;
 }
 
 Status AccessControl::check_movable(const Volume& volume) const {
@@ -114,42 +134,45 @@ Status AccessControl::check_movable(const Volume& volume) const {
 }
 
 Status AccessControl::check_follower(ClientId client_id, const proto::VolumeAccess& access) const {
-  const WriterSession client = get_writer(client_id, sessions_.get_owner(client_id));
-  const auto is_of_host = [&client](const auto& entry) {
-    return entry.host_name() == client.host_name;
+  const WriterSession client = get_writer(client_id);
+  const auto is_of_host = [&client](const proto::VolumeAccess::Mapping& mapping) {
+    return mapping.host_name() == client.name;
   };
-  if (client.host_name != kAdministratorHostName &&
+  if (get_writer_host(client.name) != kAdministratorHostName &&
       absl::c_none_of(access.mappings(), is_of_host)) {
     return make_error(ErrorCode::kPermissionDenied,
-                      "the volume was not mapped to host '{}' when it moved", client.host_name);
+                      "the volume was not mapped to host '{}' when it moved", client.name);
   }
-  const auto fence = absl::c_find_if(access.fences(), is_of_host);
-  if (fence == access.fences().end() || !is_fenced_client(*fence, client)) return {};
+  const auto excludes_client = [&client](const proto::VolumeAccess::Fence& fence) {
+    return is_fenced_client(fence, client);
+  };
+  if (absl::c_none_of(access.fences(), excludes_client)) return {};
   return make_error(
       ErrorCode::kReservationConflict,
       "host '{}' was fenced from the volume before it moved; attach again from a new process",
-      client.host_name);
+      client.name);
 }
 
 Status AccessControl::check_incoming_follower(ClientId client_id,
                                               const proto::VolumeAccess& access) const {
-  const WriterSession client = get_writer(client_id, sessions_.get_owner(client_id));
+  const WriterSession client = get_writer(client_id);
   const auto excludes_client = [&client](const proto::VolumeAccess::Fence& fence) {
     // An imported fence has no last_client_id. The pool that set it has checked the client.
-    return fence.host_name() == client.host_name && fence.last_client_id() != 0 &&
+    return is_fence_of(fence, client) && fence.last_client_id() != 0 &&
            fence.exempt_client_id() != client.first_client_id;
   };
   if (absl::c_none_of(access.fences(), excludes_client)) return {};
   return make_error(
       ErrorCode::kReservationConflict,
       "host '{}' was fenced from the volume after it moved; attach again from a new process",
-      client.host_name);
+      client.name);
 }
 
 Status AccessControl::check_command(CredentialId credential_id, const proto::Command& command) {
   if (credential_id == kAdministratorCredentialId || command.has_fence_earlier_sessions() ||
       command.has_close_session() || command.access().has_attach_volume() ||
-      command.access().has_release_claims() || command.move().has_activate_import()) {
+      command.access().has_release_claims() || command.access().has_resume_writes() ||
+      command.move().has_activate_import()) {
     return {};
   }
   return make_error(
@@ -158,18 +181,26 @@ Status AccessControl::check_command(CredentialId credential_id, const proto::Com
       static_cast<int>(command.operation_case()));
 }
 
-Status AccessControl::check_unclaimed(const std::string& volume_name) const {
+Status AccessControl::check_detached(const std::string& volume_name) const {
   const Volume* volume = catalog_.find_by_name(volume_name);
   if (volume == nullptr) return {};
-  const std::string_view holder = claims_.get_holder(volume->id());
-  if (holder.empty() || holder == kAdministratorHostName) return {};
+  std::vector<std::string> names = claims_.list_writers(volume->id());
+  if (!catalog_.has_lifetime()) std::erase(names, kAdministratorHostName);
+  if (names.empty() || (is_mutation_enabled("shared-writers") && !claims_.check_exclusive(*volume)))
+    return {};
   return make_error(ErrorCode::kFailedPrecondition,
-                    "volume '{}' is attached for writing by host '{}'; detach it there, or fence "
-                    "that host with --force",
-                    volume_name, holder);
+                    "volume '{}' is attached for writing by host '{}'{}; detach it there, or fence "
+                    "every writer with --force",
+                    volume_name, names.front(),
+                    names.size() == 1 ? "" : fmt::format(" and {} more", names.size() - 1));
 }
 
-Status AccessControl::apply_command(const proto::AccessCommand& command, ClientId client_id) {
+Status AccessControl::apply_command(const proto::AccessCommand& command, ClientId client_id,
+                                    uint64_t sequence_number) {
+  if (command.has_resume_writes()) {
+    writer_sessions_.resume_writes(client_id, sequence_number);
+    return {};
+  }
   if (command.has_attach_volume()) return attach_volume(command.attach_volume(), client_id);
   if (command.has_put_host()) return put_host(command.put_host());
   if (command.has_release_claims()) {
@@ -189,6 +220,8 @@ Status AccessControl::apply_command(const proto::AccessCommand& command, ClientI
       return {};
     case proto::AccessCommand::kWriterHostName:
       return assign_writer(*volume, command.writer_host_name());
+    case proto::AccessCommand::kUnfenceWriterName:
+      return claims_.lift_fences(*volume, command.unfence_writer_name());
     default:
       return make_error(ErrorCode::kInvalidArgument, "this release does not know the command");
   }
@@ -196,25 +229,38 @@ Status AccessControl::apply_command(const proto::AccessCommand& command, ClientI
 
 void AccessControl::record_write(ClientId client_id, VolumeId volume_id) {
   if (!claims_.is_new_writer(volume_id, client_id) || !sessions_.check_session(client_id)) return;
-  claims_.add_writer(volume_id, get_writer(client_id, sessions_.get_owner(client_id)));
+  claims_.add_writer(volume_id, get_writer(client_id));
 }
 
-void AccessControl::fence_registered_writer(const std::string& volume_name) {
-  if (check_unclaimed(volume_name)) return;
-  claims_.assign_claim(catalog_.find_by_name(volume_name)->id(), "",
-                       sessions_.get_last_client_id());
+void AccessControl::end_session(ClientId client_id, bool keeps_claims) {
+  claims_.remove_session(client_id, keeps_claims);
+  writer_sessions_.remove_session(client_id);
+}
+
+void AccessControl::replace_session(ClientId client_id, ClientId successor_id) {
+  // A program that restarts on another machine takes its claims along.
+  end_session(client_id, get_writer_name(client_id) == get_writer_name(successor_id));
+}
+
+void AccessControl::upgrade_writers() {
+  claims_.rename_administrator_writers(std::bind_front(&AccessControl::get_writer_name, this));
+}
+
+void AccessControl::fence_writers(const std::string& volume_name) {
+  if (check_detached(volume_name)) return;
+  claims_.assign_claim(catalog_.find_by_name(volume_name)->id(), "");
 }
 
 void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access) {
   // Client IDs have no meaning outside their pool.
   access.clear_writer_client_ids();
+  for (proto::VolumeAccess::Writer& writer : *access.mutable_writers()) writer.clear_client_ids();
   for (proto::VolumeAccess::Fence& fence : *access.mutable_fences()) fence.clear_last_client_id();
   remove_volume(volume_id);
   load_volume(volume_id, access);
 }
 
-void AccessControl::restore_volume(VolumeId volume_id, proto::VolumeAccess access) {
-  access.clear_writer_client_ids();
+void AccessControl::restore_volume(VolumeId volume_id, const proto::VolumeAccess& access) {
   remove_volume(volume_id);
   load_volume(volume_id, access);
 }
@@ -226,8 +272,17 @@ void AccessControl::remove_volume(VolumeId volume_id) {
   claims_.remove_volume(volume_id);
 }
 
+WriterSession AccessControl::get_writer(ClientId client_id) const {
+  return get_writer(client_id, sessions_.get_owner(client_id));
+}
+
 WriterSession AccessControl::get_writer(ClientId client_id, const SessionOwner& owner) const {
-  return {.host_name = get_host_name(owner.credential_id),
+  std::string_view name;
+  if (owner.credential_id == kAdministratorCredentialId && catalog_.has_lifetime() &&
+      !is_mutation_enabled("writer-origin")) {
+    name = writer_sessions_.get_writer_name(client_id);
+  }
+  return {.name = name.empty() ? get_host_name(owner.credential_id) : name,
           .client_id = client_id,
           .first_client_id = owner.first_client_id};
 }
@@ -243,12 +298,20 @@ Status AccessControl::attach_volume(const proto::AccessCommand::AttachVolume& co
                                     ClientId client_id) {
   if (Status status = sessions_.check_session(client_id); !status) return status;
   const SessionOwner owner = sessions_.get_owner(client_id);
-  const Status status = check_mapping(owner.credential_id, command.volume_id(), /*is_write=*/true);
+  Status status = check_mapping(owner.credential_id, command.volume_id(), /*is_write=*/true);
   const auto volume = status ? catalog_.check_write_range(command.volume_id(), 0, kSectorSize)
                              : forward_error(status);
   if (!volume) return forward_error(volume);
-  return claims_.attach_writer(**volume, get_writer(client_id, owner), command.is_forced(),
-                               sessions_.get_last_client_id());
+  status =
+      check_volume_identity((*volume)->name(), command.expected_identity(), get_identity(**volume));
+  if (status) status = claims_.attach_writer(**volume, get_writer(client_id, owner), command);
+  if (!status) return status;
+  // The name selects them, because a session that follows an expiry or a move has not attached.
+  writer_sessions_.suspend_writes([&](ClientId other_id) {
+    return other_id != client_id &&
+           claims_.has_writer(command.volume_id(), get_writer_name(other_id));
+  });
+  return {};
 }
 
 Status AccessControl::put_host(const proto::HostRecord& host) {
@@ -293,7 +356,7 @@ void AccessControl::unmap_volume(VolumeId volume_id, const std::string& host_nam
   // Without a fence, the next mapping would admit the writes that the host has abandoned.
   const proto::HostRecord* host = hosts_.find_by_name(host_name);
   if (host != nullptr && check_mapping(host->credential_id(), volume_id, /*is_write=*/true)) {
-    claims_.fence_clients(volume_id, host_name, sessions_.get_last_client_id());
+    claims_.fence_clients(volume_id, host_name);
   }
   remove_mapping(volume_id, host_name);
 }
@@ -309,7 +372,7 @@ Status AccessControl::assign_writer(const Volume& volume, const std::string& hos
                         volume.name(), host_name);
     }
   }
-  claims_.assign_claim(volume.id(), host_name, sessions_.get_last_client_id());
+  claims_.assign_claim(volume.id(), host_name);
   return {};
 }
 

@@ -4,7 +4,7 @@
 
 #include "pool/access/host_table.h"
 #include "pool/access/writer_claims.h"
-#include "pool/state/session_table.h"
+#include "pool/access/writer_sessions.h"
 
 namespace pairstore {
 
@@ -15,14 +15,21 @@ class AccessControl {
       : catalog_(catalog), sessions_(sessions) {}
 
   Status load(const proto::AccessState& state);
+  // Completes load() for a checkpoint of release 0.1.0, whose AccessState has no sessions.
+  void load_legacy_sessions(const proto::PoolMetadata& metadata);
   void save(proto::AccessState& state) const;
 
   [[nodiscard]] const HostTable& get_hosts() const { return hosts_; }
   [[nodiscard]] const WriterClaims& get_claims() const { return claims_; }
   // Returns an empty name for an unknown or revoked credential.
   [[nodiscard]] std::string_view get_host_name(CredentialId credential_id) const;
+  // See protocol/writer_name.h. Requires an open session.
+  [[nodiscard]] std::string_view get_writer_name(ClientId client_id) const {
+    return get_writer(client_id).name;
+  }
+  // Omits the sessions of the writers.
   [[nodiscard]] proto::VolumeAccess describe_volume(VolumeId volume_id) const;
-  // Like VolumeCatalog::select_volumes(), among the volumes of a registered host.
+  // Applies the selector of VolumeCatalog::select_volumes() to the volumes of a registered host.
   [[nodiscard]] std::vector<std::reference_wrapper<const Volume>> select_mapped_volumes(
       CredentialId credential_id, const std::string& selector) const;
 
@@ -31,7 +38,8 @@ class AccessControl {
   [[nodiscard]] Status check_mapping(CredentialId credential_id, VolumeId volume_id,
                                      bool is_write) const;
   // Checks the mapping and the writer claim. Requires an open session.
-  [[nodiscard]] Status check_write(ClientId client_id, VolumeId volume_id) const;
+  [[nodiscard]] Status check_write(ClientId client_id, uint64_t sequence_number,
+                                   VolumeId volume_id) const;
   // Fails if a host has the volume as an NVMe namespace, which cannot follow it to another pool.
   [[nodiscard]] Status check_movable(const Volume& volume) const;
   // Checks a client against the last access state of a volume that has moved, whose new pool does
@@ -42,25 +50,34 @@ class AccessControl {
   [[nodiscard]] Status check_incoming_follower(ClientId client_id,
                                                const proto::VolumeAccess& access) const;
   static Status check_command(CredentialId credential_id, const proto::Command& command);
-  // Fails if a registered host holds the writer claim of the volume.
-  [[nodiscard]] Status check_unclaimed(const std::string& volume_name) const;
+  // Fails if the volume has a writer.
+  [[nodiscard]] Status check_detached(const std::string& volume_name) const;
 
-  Status apply_command(const proto::AccessCommand& command, ClientId client_id);
+  Status apply_command(const proto::AccessCommand& command, ClientId client_id,
+                       uint64_t sequence_number);
   // Takes the writer claim, if it is free.
   void record_write(ClientId client_id, VolumeId volume_id);
-  void end_session(ClientId client_id, bool keeps_claims) {
-    claims_.remove_session(client_id, keeps_claims);
+  void begin_session(ClientId client_id, const proto::OpenSession& request) {
+    writer_sessions_.add_session(client_id, request);
   }
+  void end_session(ClientId client_id, bool keeps_claims);
+  // Ends a session that a newer one with its instance name has fenced.
+  void replace_session(ClientId client_id, ClientId successor_id);
+  // Call when the catalog has begun its first lifetime.
+  void upgrade_writers();
   void set_shared(VolumeId volume_id, bool is_shared) { claims_.set_shared(volume_id, is_shared); }
-  // Fences the registered host that holds the writer claim, if any.
-  void fence_registered_writer(const std::string& volume_name);
+  // Fences the writers for which check_detached() fails.
+  void fence_writers(const std::string& volume_name);
   void import_volume(VolumeId volume_id, proto::VolumeAccess access);
   // Undoes remove_volume(), given the result of an earlier describe_volume().
-  void restore_volume(VolumeId volume_id, proto::VolumeAccess access);
+  void restore_volume(VolumeId volume_id, const proto::VolumeAccess& access);
   void remove_volume(VolumeId volume_id);
 
  private:
+  [[nodiscard]] WriterSession get_writer(ClientId client_id) const;
   [[nodiscard]] WriterSession get_writer(ClientId client_id, const SessionOwner& owner) const;
+  [[nodiscard]] proto::VolumeAccess describe_volume(VolumeId volume_id,
+                                                    bool includes_client_ids) const;
   void load_volume(VolumeId volume_id, const proto::VolumeAccess& access);
   Status attach_volume(const proto::AccessCommand::AttachVolume& command, ClientId client_id);
   Status put_host(const proto::HostRecord& host);
@@ -73,7 +90,8 @@ class AccessControl {
   const VolumeCatalog& catalog_;
   SessionTable& sessions_;
   HostTable hosts_;
-  WriterClaims claims_;
+  WriterClaims claims_{catalog_, sessions_};
+  WriterSessions writer_sessions_;
   // Two indexes of the mappings. The values tell whether a mapping is read-only.
   absl::flat_hash_map<CredentialId, absl::btree_map<VolumeId, bool>> mappings_by_credential_;
   absl::flat_hash_map<VolumeId, std::map<std::string, bool>> mappings_by_volume_;

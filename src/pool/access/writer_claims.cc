@@ -1,101 +1,71 @@
 #include "pool/access/writer_claims.h"
 
 #include "base/test_hooks.h"
+#include "protocol/writer_name.h"
 
 namespace pairstore {
 
 void WriterClaims::load_volume(VolumeId volume_id, const proto::VolumeAccess& access) {
   Claim& claim = claims_[volume_id];
-  claim = {.is_shared = access.is_shared(), .host_name = access.writer_host_name()};
+  claim = {.is_shared = access.is_shared(),
+           .is_held = !access.writer_host_name().empty(),
+           .last_writer_name = access.last_writer_name(),
+           .writer_change_count = access.writer_change_count()};
   for (const auto& fence : access.fences()) claim.fences[fence.host_name()] = fence;
-  for (const ClientId client_id : access.writer_client_ids()) {
-    add_writer(volume_id, {.host_name = access.writer_host_name(), .client_id = client_id});
+  const auto load_writer = [&](const std::string& name, const auto& client_ids) {
+    claim.writers[name].insert(client_ids.begin(), client_ids.end());
+    for (const ClientId client_id : client_ids) volumes_by_client_.emplace(client_id, volume_id);
+  };
+  for (const auto& writer : access.writers()) load_writer(writer.name(), writer.client_ids());
+  if (claim.is_held && claim.writers.empty()) {
+    load_writer(access.writer_host_name(), access.writer_client_ids());
   }
 }
 
-void WriterClaims::save_volume(VolumeId volume_id, proto::VolumeAccess& access) const {
+void WriterClaims::save_volume(VolumeId volume_id, bool includes_client_ids,
+                               proto::VolumeAccess& access) const {
   const Claim& claim = get_claim(volume_id);
   access.set_is_shared(claim.is_shared);
-  access.set_writer_host_name(claim.host_name);
-  for (const ClientId client_id : claim.client_ids) access.add_writer_client_ids(client_id);
-  for (const auto& [host_name, fence] : claim.fences) *access.add_fences() = fence;
+  if (claim.is_held) {
+    access.set_writer_host_name(std::string(get_writer_host(claim.writers.begin()->first)));
+  }
+  for (const auto& [name, client_ids] : claim.writers) {
+    proto::VolumeAccess::Writer& writer = *access.add_writers();
+    writer.set_name(name);
+    if (includes_client_ids) writer.mutable_client_ids()->Add(client_ids.begin(), client_ids.end());
+  }
+  for (const auto& [name, fence] : claim.fences) *access.add_fences() = fence;
+  access.set_last_writer_name(claim.last_writer_name);
+  access.set_writer_change_count(claim.writer_change_count);
 }
 
 void WriterClaims::remove_volume(VolumeId volume_id) {
-  release_claim(volume_id);
+  for (const std::string& name : list_writers(volume_id)) remove_writer(volume_id, name);
   claims_.erase(volume_id);
 }
 
-Status WriterClaims::check_write(const Volume& volume, const WriterSession& writer) const {
-  const Claim& claim = get_claim(volume.id());
-  if (Status status = claim.check_fence(volume, writer, /*is_attaching=*/false); !status) {
-    return status;
-  }
-  return claim.check_holder(volume, writer);
+void WriterClaims::remove_all_volumes() {
+  claims_.clear();
+  volumes_by_client_.clear();
 }
 
-void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
-  Claim& claim = claims_[volume_id];
-  if (claim.is_shared) return;
-  claim.host_name = writer.host_name;
-  claim.client_ids.insert(writer.client_id);
-  volumes_by_client_.emplace(writer.client_id, volume_id);
-}
-
-bool WriterClaims::is_new_writer(VolumeId volume_id, ClientId client_id) const {
-  const Claim& claim = get_claim(volume_id);
-  return !claim.is_shared && !claim.client_ids.contains(client_id);
-}
-
-Status WriterClaims::attach_writer(const Volume& volume, const WriterSession& writer,
-                                   bool is_forced, ClientId last_client_id) {
-  const Claim& claim = get_claim(volume.id());
-  Status status = claim.check_fence(volume, writer, /*is_attaching=*/true);
-  if (status) status = is_forced ? check_exclusive(volume) : claim.check_holder(volume, writer);
-  if (!status) return status;
-  if (is_forced) fence_holder(volume.id(), last_client_id, writer.first_client_id);
-  assign_claim(volume.id(), writer.host_name, last_client_id);
-  add_writer(volume.id(), writer);
-  return {};
-}
-
-void WriterClaims::assign_claim(VolumeId volume_id, std::string_view host_name,
-                                ClientId last_client_id) {
-  if (get_holder(volume_id) != host_name) {
-    fence_holder(volume_id, last_client_id, /*exempt_client_id=*/0);
-  }
-  Claim& claim = claims_[volume_id];
-  if (!claim.is_shared) claim.host_name = host_name;
-  if (const auto fence = claim.fences.find(host_name); fence != claim.fences.end()) {
-    fence->second.set_is_lifted(true);
-  }
-}
-
-void WriterClaims::release_claim(VolumeId volume_id) {
-  Claim& claim = claims_[volume_id];
-  for (const ClientId client_id : claim.client_ids) {
-    volumes_by_client_.erase({client_id, volume_id});
-  }
-  claim.client_ids.clear();
-  claim.host_name.clear();
-}
-
-void WriterClaims::fence_clients(VolumeId volume_id, const std::string& host_name,
-                                 ClientId last_client_id) {
-  const auto [entry, is_new] = claims_[volume_id].fences.try_emplace(host_name);
-  proto::VolumeAccess::Fence& fence = entry->second;
-  fence.set_host_name(host_name);
-  fence.set_last_client_id(last_client_id);
-  fence.clear_exempt_client_id();
-  if (is_new) fence.set_is_lifted(true);
-  if (get_holder(volume_id) == host_name) release_claim(volume_id);
-}
-
-void WriterClaims::remove_host(const std::string& host_name) {
+void WriterClaims::rename_administrator_writers(
+    absl::FunctionRef<std::string_view(ClientId)> get_writer_name) {
   for (auto& [volume_id, claim] : claims_) {
-    claim.fences.erase(host_name);
-    if (claim.host_name == host_name) release_claim(volume_id);
+    claim.lift_fence(kAdministratorHostName);
+    const auto entry = claim.writers.find(kAdministratorHostName);
+    if (entry == claim.writers.end() || entry->second.empty()) continue;
+    const auto writer = claim.writers.extract(entry);
+    for (const ClientId client_id : writer.mapped()) {
+      claim.writers[std::string(get_writer_name(client_id))].insert(client_id);
+    }
   }
+}
+
+std::vector<std::string> WriterClaims::list_writers(VolumeId volume_id) const {
+  std::vector<std::string> names;
+  for (const auto& [name, client_ids] : get_claim(volume_id).writers) names.push_back(name);
+  return names;
 }
 
 std::vector<VolumeId> WriterClaims::list_session_volumes(ClientId client_id) const {
@@ -107,18 +77,18 @@ std::vector<VolumeId> WriterClaims::list_session_volumes(ClientId client_id) con
   return volume_ids;
 }
 
-void WriterClaims::remove_session(ClientId client_id, bool keeps_claims) {
-  for (const VolumeId volume_id : list_session_volumes(client_id)) {
-    volumes_by_client_.erase({client_id, volume_id});
-    Claim& claim = claims_[volume_id];
-    claim.client_ids.erase(client_id);
-    if (claim.client_ids.empty() && !keeps_claims) claim.host_name.clear();
-  }
+bool WriterClaims::is_new_writer(VolumeId volume_id, ClientId client_id) const {
+  const Claim& claim = get_claim(volume_id);
+  return (!claim.is_shared && !claim.is_held) ||
+         !volumes_by_client_.contains({client_id, volume_id});
 }
 
-void WriterClaims::set_shared(VolumeId volume_id, bool is_shared) {
-  if (is_shared) release_claim(volume_id);
-  claims_[volume_id].is_shared = is_shared;
+Status WriterClaims::check_write(const Volume& volume, const WriterSession& writer) const {
+  const Claim& claim = get_claim(volume.id());
+  Status status = claim.check_fences(volume, writer, /*lifts_fence=*/false);
+  if (!status || claim.writers.contains(writer.name)) return status;
+  status = claim.check_holder(volume, writer.name);
+  return status ? claim.check_writer_count(volume, writer.name) : status;
 }
 
 Status WriterClaims::check_exclusive(const Volume& volume) const {
@@ -129,44 +99,225 @@ Status WriterClaims::check_exclusive(const Volume& volume) const {
                     volume.name());
 }
 
+void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
+  Claim& claim = claims_[volume_id];
+  if (claim.is_shared && !catalog_.has_lifetime()) return;
+  const std::string anonymous_name(kAdministratorHostName);
+  if (claim.is_inherited_by(anonymous_name, writer.name)) remove_writer(volume_id, anonymous_name);
+  if (!claim.is_shared && !claim.is_held) {
+    // Other writers remain from the time when the volume was shared.
+    for (const std::string& name : list_writers(volume_id)) {
+      if (!can_share_claim(name, writer.name))
+        fence_writer(volume_id, name, writer.first_client_id);
+    }
+  }
+  claim.insert_writer(writer.name);
+  claim.writers.find(writer.name)->second.insert(writer.client_id);
+  volumes_by_client_.emplace(writer.client_id, volume_id);
+}
+
+Status WriterClaims::attach_writer(const Volume& volume, const WriterSession& writer,
+                                   const proto::AccessCommand::AttachVolume& command) {
+  Claim& claim = claims_[volume.id()];
+  const bool lifts_fence =
+      command.is_forced() || !catalog_.has_lifetime() || is_mutation_enabled("host-fence");
+  Status status = claim.check_fences(volume, writer, lifts_fence);
+  if (status) status = claim.check_writer_count(volume, writer.name);
+  if (status && command.is_forced()) status = check_exclusive(volume);
+  if (!status) return status;
+  if (command.is_resumption() && !claim.writers.contains(writer.name) &&
+      !claim.is_inherited_by(kAdministratorHostName, writer.name)) {
+    return make_error(ErrorCode::kReservationConflict,
+                      "'{}' is no longer a writer of volume '{}', which may have been replaced; "
+                      "discard the cached data and attach it again",
+                      writer.name, volume.name());
+  }
+  const std::string& replaced_name = command.replaced_writer_name();
+  if (command.is_forced()) {
+    take_claim_by_force(volume.id(), writer);
+  } else if (replaced_name != writer.name && claim.writers.contains(replaced_name) &&
+             get_writer_machine(replaced_name) == get_writer_machine(writer.name)) {
+    fence_clients(volume.id(), replaced_name);
+  }
+  if (status = claim.check_holder(volume, writer.name); !status) {
+    // A gateway of release 0.1.0 states its origin only in its next session, which is checked.
+    const bool may_be_holder = get_writer_host(claim.writers.begin()->first) == writer.name;
+    return may_be_holder ? Status() : status;
+  }
+  claim.lift_fence(writer.name);
+  add_writer(volume.id(), writer);
+  return {};
+}
+
+void WriterClaims::assign_claim(VolumeId volume_id, const std::string& host_name) {
+  for (const std::string& name : list_writers(volume_id)) {
+    if (name != host_name) fence_writer(volume_id, name);
+  }
+  if (host_name.empty()) return;
+  claims_[volume_id].insert_writer(host_name);
+  claims_[volume_id].lift_fence(host_name);
+}
+
+void WriterClaims::fence_clients(VolumeId volume_id, const std::string& writer_name,
+                                 ClientId exempt_client_id) {
+  const auto [entry, is_new] = claims_[volume_id].fences.try_emplace(writer_name);
+  proto::VolumeAccess::Fence& fence = entry->second;
+  fence.set_host_name(writer_name);
+  fence.set_last_client_id(sessions_.get_last_client_id());
+  fence.set_exempt_client_id(exempt_client_id);
+  if (is_new) fence.set_is_lifted(true);
+  remove_writer(volume_id, writer_name);
+}
+
+Status WriterClaims::lift_fences(const Volume& volume, std::string_view writer_name) {
+  bool has_fence = false;
+  for (auto& [name, fence] : claims_[volume.id()].fences) {
+    if (name != writer_name && get_writer_machine(name) != writer_name &&
+        get_writer_host(name) != writer_name) {
+      continue;
+    }
+    fence.set_is_lifted(true);
+    has_fence = true;
+  }
+  if (has_fence) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "'{0}' is not fenced from volume '{1}'; 'pairstore volume show {1}' lists the "
+                    "fences",
+                    writer_name, volume.name());
+}
+
+void WriterClaims::remove_host(const std::string& host_name) {
+  for (auto& [volume_id, claim] : claims_) {
+    claim.fences.erase(host_name);
+    remove_writer(volume_id, host_name);
+  }
+}
+
+void WriterClaims::remove_session(ClientId client_id, bool keeps_claims) {
+  for (const VolumeId volume_id : list_session_volumes(client_id)) {
+    volumes_by_client_.erase({client_id, volume_id});
+    for (auto& [name, client_ids] : claims_[volume_id].writers) {
+      if (client_ids.erase(client_id) == 0) continue;
+      if (client_ids.empty() && !keeps_claims) remove_writer(volume_id, std::string(name));
+      break;
+    }
+  }
+}
+
+void WriterClaims::set_shared(VolumeId volume_id, bool is_shared) {
+  if (is_shared && !catalog_.has_lifetime()) {
+    for (const std::string& name : list_writers(volume_id)) remove_writer(volume_id, name);
+  }
+  Claim& claim = claims_[volume_id];
+  claim.is_shared = is_shared;
+  if (is_shared) claim.is_held = false;
+}
+
 const WriterClaims::Claim& WriterClaims::get_claim(VolumeId volume_id) const {
   static const Claim free_claim;
   const auto entry = claims_.find(volume_id);
   return entry == claims_.end() ? free_claim : entry->second;
 }
 
-void WriterClaims::fence_holder(VolumeId volume_id, ClientId last_client_id,
+void WriterClaims::fence_writer(VolumeId volume_id, const std::string& writer_name,
                                 ClientId exempt_client_id) {
-  Claim& claim = claims_[volume_id];
-  if (claim.host_name.empty()) return;
   record_probe("access.host_fenced");
-  proto::VolumeAccess::Fence& fence = claim.fences[claim.host_name];
-  fence.set_host_name(claim.host_name);
-  fence.set_last_client_id(last_client_id);
-  fence.set_exempt_client_id(exempt_client_id);
-  fence.set_is_lifted(false);
-  release_claim(volume_id);
+  fence_clients(volume_id, writer_name, exempt_client_id);
+  // Without an origin, the administrator's later clients can be on any machine.
+  claims_[volume_id].fences[writer_name].set_is_lifted(writer_name == kAdministratorHostName);
 }
 
-Status WriterClaims::Claim::check_fence(const Volume& volume, const WriterSession& writer,
-                                        bool is_attaching) const {
-  const auto entry = fences.find(writer.host_name);
-  if (entry == fences.end()) return {};
-  const proto::VolumeAccess::Fence& fence = entry->second;
-  if (!is_fenced_client(fence, writer) && (is_attaching || fence.is_lifted())) return {};
-  record_probe("access.fenced_request");
-  return make_error(ErrorCode::kReservationConflict,
-                    "host '{}' has been fenced from volume '{}'; discard its cached data and "
-                    "attach again from a new process",
-                    writer.host_name, volume.name());
+void WriterClaims::take_claim_by_force(VolumeId volume_id, const WriterSession& writer) {
+  for (const std::string& name : list_writers(volume_id)) {
+    // The later clients of these can be those of the new writer.
+    if (can_share_claim(name, writer.name) || get_writer_host(name) == writer.name) {
+      fence_clients(volume_id, name, writer.first_client_id);
+    } else {
+      fence_writer(volume_id, name, writer.first_client_id);
+    }
+  }
 }
 
-Status WriterClaims::Claim::check_holder(const Volume& volume, const WriterSession& writer) const {
-  if (host_name.empty() || host_name == writer.host_name) return {};
+void WriterClaims::remove_writer(VolumeId volume_id, const std::string& writer_name) {
+  Claim& claim = claims_.find(volume_id)->second;
+  const auto writer = claim.writers.extract(writer_name);
+  if (writer.empty()) return;
+  for (const ClientId client_id : writer.mapped()) volumes_by_client_.erase({client_id, volume_id});
+  if (claim.writers.empty()) claim.is_held = false;
+}
+
+std::string_view WriterClaims::Claim::find_other_holder(std::string_view writer_name) const {
+  if (!is_held || writers.contains(writer_name)) return {};
+  for (const auto& [name, client_ids] : writers) {
+    if (!can_share_claim(name, writer_name) && !is_inherited_by(name, writer_name)) return name;
+  }
+  return {};
+}
+
+bool WriterClaims::Claim::is_inherited_by(std::string_view holder_name,
+                                          std::string_view writer_name) const {
+  const auto holder = writers.find(holder_name);
+  return holder != writers.end() && holder->second.empty() && holder_name != writer_name &&
+         holder_name == get_writer_host(writer_name);
+}
+
+Status WriterClaims::Claim::check_fences(const Volume& volume, const WriterSession& writer,
+                                         bool lifts_fence) const {
+  if (fences.empty()) return {};
+  for (const std::string_view name : {writer.name, get_writer_host(writer.name)}) {
+    const auto entry = fences.find(name);
+    if (entry == fences.end()) continue;
+    const proto::VolumeAccess::Fence& fence = entry->second;
+    const bool blocks_writer = !fence.is_lifted() && !lifts_fence && name != kAdministratorHostName;
+    if (!blocks_writer && !is_fenced_client(fence, writer)) continue;
+    record_probe("access.fenced_request");
+    const std::string step =
+        blocks_writer ? fmt::format(", run 'pairstore volume unfence {} {}'", volume.name(), name)
+                      : "";
+    return make_error(ErrorCode::kReservationConflict,
+                      "host '{}' has been fenced from volume '{}'; discard its cached data{} and "
+                      "attach again from a new process",
+                      writer.name, volume.name(), step);
+  }
+  return {};
+}
+
+Status WriterClaims::Claim::check_holder(const Volume& volume, std::string_view writer_name) const {
+  const std::string_view holder_name = find_other_holder(writer_name);
+  if (holder_name.empty()) return {};
   return make_error(ErrorCode::kReservationConflict,
                     "volume '{}' is attached for writing by host '{}'; detach it there, or fence "
                     "that host with 'pairstore attach --force'",
-                    volume.name(), host_name);
+                    volume.name(), holder_name);
+}
+
+Status WriterClaims::Claim::check_writer_count(const Volume& volume,
+                                               std::string_view writer_name) const {
+  if (writers.size() + fences.size() < kMaxWriterCount || !writer_name.contains('@') ||
+      writers.contains(writer_name) || fences.contains(writer_name)) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kLimitExceeded,
+      "volume '{}' has its limit of {} writers and fences; attach it with a host file",
+      volume.name(), kMaxWriterCount);
+}
+
+void WriterClaims::Claim::insert_writer(std::string_view writer_name) {
+  const bool is_new = writers.try_emplace(std::string(writer_name)).second;
+  if (is_shared) return;
+  const bool is_gateway = writer_name != get_writer_machine(writer_name);
+  if ((!is_held || (is_new && is_gateway)) && last_writer_name != writer_name) {
+    last_writer_name = writer_name;
+    ++writer_change_count;
+  }
+  is_held = true;
+}
+
+void WriterClaims::Claim::lift_fence(std::string_view writer_name) {
+  if (const auto entry = fences.find(writer_name); entry != fences.end()) {
+    entry->second.set_is_lifted(true);
+  }
 }
 
 }  // namespace pairstore

@@ -5,72 +5,113 @@
 
 #include <map>
 
+#include "config/principal.h"
+#include "pool/state/session_table.h"
 #include "pool/state/volume_catalog.h"
 
 namespace pairstore {
 
+// The writers and fences that one volume can have, beyond those of registered hosts.
+inline constexpr size_t kMaxWriterCount = 4096;
+
 // A session that writes.
 struct WriterSession {
-  std::string_view host_name;
+  std::string_view name;  // See protocol/writer_name.h.
   ClientId client_id = 0;
   ClientId first_client_id = 0;  // Differs from client_id once a session of the client has expired.
 };
 
+// A fence of the administrator without an origin covers all clients of the administrator.
+inline bool is_fence_of(const proto::VolumeAccess::Fence& fence, const WriterSession& writer) {
+  return fence.host_name() == writer.name ||
+         (fence.host_name() == kAdministratorHostName && writer.name.contains('@'));
+}
+
 inline bool is_fenced_client(const proto::VolumeAccess::Fence& fence, const WriterSession& writer) {
-  return writer.first_client_id <= fence.last_client_id() &&
+  return is_fence_of(fence, writer) && writer.first_client_id <= fence.last_client_id() &&
          writer.first_client_id != fence.exempt_client_id();
 }
 
-// Decides which one host may write each volume that is not shared. A host takes a free claim by
-// attaching or writing, and keeps it until its last session releases it or it is fenced.
+// The writers and fences of each volume. A writer is attached from its first attach or write until
+// its last session detaches in order, or until it is fenced. The writers of a volume that is not
+// shared hold its claim, which excludes all others.
+//
+// A fence refuses the clients that the writer had for good, and its later clients until an operator
+// lifts it. While the catalog has no lifetime, every command has the result that release 0.1.0
+// gave.
 class WriterClaims {
  public:
-  void load_volume(VolumeId volume_id, const proto::VolumeAccess& access);
-  void save_volume(VolumeId volume_id, proto::VolumeAccess& access) const;
-  void remove_volume(VolumeId volume_id);
+  WriterClaims(const VolumeCatalog& catalog, const SessionTable& sessions)
+      : catalog_(catalog), sessions_(sessions) {}
 
-  // Returns an empty name if the claim is free.
-  [[nodiscard]] std::string_view get_holder(VolumeId volume_id) const {
-    return get_claim(volume_id).host_name;
+  void load_volume(VolumeId volume_id, const proto::VolumeAccess& access);
+  void save_volume(VolumeId volume_id, bool includes_client_ids, proto::VolumeAccess& access) const;
+  void remove_volume(VolumeId volume_id);
+  void remove_all_volumes();
+  // Gives the administrator's sessions, which were one writer in release 0.1.0, their own names.
+  void rename_administrator_writers(absl::FunctionRef<std::string_view(ClientId)> get_writer_name);
+
+  [[nodiscard]] std::vector<std::string> list_writers(VolumeId volume_id) const;
+  [[nodiscard]] bool has_writer(VolumeId volume_id, std::string_view writer_name) const {
+    return get_claim(volume_id).writers.contains(writer_name);
   }
   [[nodiscard]] std::vector<VolumeId> list_session_volumes(ClientId client_id) const;
   // True if add_writer() would change anything.
   [[nodiscard]] bool is_new_writer(VolumeId volume_id, ClientId client_id) const;
-  // Fails with kReservationConflict.
+  // Fails with kReservationConflict, or with kLimitExceeded beyond kMaxWriterCount.
   [[nodiscard]] Status check_write(const Volume& volume, const WriterSession& writer) const;
+  [[nodiscard]] Status check_exclusive(const Volume& volume) const;
+
   // Requires that check_write() succeeds.
   void add_writer(VolumeId volume_id, const WriterSession& writer);
-  // last_client_id is the highest that the pool has issued.
-  Status attach_writer(const Volume& volume, const WriterSession& writer, bool is_forced,
-                       ClientId last_client_id);
-  // Fences any other holder. An empty host_name frees the claim.
-  void assign_claim(VolumeId volume_id, std::string_view host_name, ClientId last_client_id);
-  void release_claim(VolumeId volume_id);
-  // Fences the clients that the host has now, and releases its claim. Later ones are unaffected.
-  void fence_clients(VolumeId volume_id, const std::string& host_name, ClientId last_client_id);
+  Status attach_writer(const Volume& volume, const WriterSession& writer,
+                       const proto::AccessCommand::AttachVolume& command);
+  // Fences every other writer, and lifts the fence of host_name. An empty one frees the claim.
+  void assign_claim(VolumeId volume_id, const std::string& host_name);
+  // Fences the clients that the writer has now, and detaches it. Later ones are unaffected.
+  void fence_clients(VolumeId volume_id, const std::string& writer_name,
+                     ClientId exempt_client_id = 0);
+  // writer_name can also be a host or a machine, which selects all its writers.
+  Status lift_fences(const Volume& volume, std::string_view writer_name);
   // Requires that no client of the host can open a session any longer.
   void remove_host(const std::string& host_name);
-  // If keeps_claims, a claim remains with the host even if this was its last session.
+  // If keeps_claims, the writer stays attached even if this was its last session.
   void remove_session(ClientId client_id, bool keeps_claims);
-
   void set_shared(VolumeId volume_id, bool is_shared);
-  [[nodiscard]] Status check_exclusive(const Volume& volume) const;
 
  private:
   struct Claim {
     bool is_shared = false;
-    std::string host_name;
-    absl::btree_set<ClientId> client_ids;
-    std::map<std::string, proto::VolumeAccess::Fence, std::less<>> fences;  // By host name.
+    // False if the volume has no writer, is shared, or has not been written since it was shared.
+    bool is_held = false;
+    std::map<std::string, absl::btree_set<ClientId>, std::less<>> writers;  // By writer name.
+    std::map<std::string, proto::VolumeAccess::Fence, std::less<>> fences;  // By writer name.
+    std::string last_writer_name;
+    uint64_t writer_change_count = 0;
 
-    [[nodiscard]] Status check_fence(const Volume& volume, const WriterSession& writer,
-                                     bool is_attaching) const;
-    [[nodiscard]] Status check_holder(const Volume& volume, const WriterSession& writer) const;
+    // Returns the writer that excludes writer_name, or an empty name.
+    [[nodiscard]] std::string_view find_other_holder(std::string_view writer_name) const;
+    // True for the claim that a gateway of release 0.1.0 takes before it opens its named session.
+    [[nodiscard]] bool is_inherited_by(std::string_view holder_name,
+                                       std::string_view writer_name) const;
+    [[nodiscard]] Status check_fences(const Volume& volume, const WriterSession& writer,
+                                      bool lifts_fence) const;
+    [[nodiscard]] Status check_holder(const Volume& volume, std::string_view writer_name) const;
+    [[nodiscard]] Status check_writer_count(const Volume& volume,
+                                            std::string_view writer_name) const;
+    void insert_writer(std::string_view writer_name);
+    void lift_fence(std::string_view writer_name);
   };
 
   [[nodiscard]] const Claim& get_claim(VolumeId volume_id) const;
-  void fence_holder(VolumeId volume_id, ClientId last_client_id, ClientId exempt_client_id);
+  // Fences the clients of the writer, and its later ones until an operator lifts the fence.
+  void fence_writer(VolumeId volume_id, const std::string& writer_name,
+                    ClientId exempt_client_id = 0);
+  void take_claim_by_force(VolumeId volume_id, const WriterSession& writer);
+  void remove_writer(VolumeId volume_id, const std::string& writer_name);
 
+  const VolumeCatalog& catalog_;
+  const SessionTable& sessions_;
   absl::flat_hash_map<VolumeId, Claim> claims_;
   absl::btree_set<std::pair<ClientId, VolumeId>> volumes_by_client_;
 };

@@ -87,7 +87,8 @@ WritePath::Outcome WritePath::try_execute_write(const RequestContext& context, B
   // 1. Check the writer, the range and the pool's space.
   const HostRequest& request = context.request;
   const AccessControl& access = state_.get_access();
-  const Status permission = access.check_write(request.client_id, request.volume_id);
+  const Status permission =
+      access.check_write(request.client_id, request.sequence_number, request.volume_id);
   const auto volume = permission ? state_.get_catalog().check_write_range(
                                        request.volume_id, request.offset, request.length)
                                  : forward_error(permission);

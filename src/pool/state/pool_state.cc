@@ -27,6 +27,7 @@ Status PoolState::load_checkpoint(ByteSpan metadata) {
   catalog_.load(*message);
   sessions_.load(*message);
   if (Status status = access_.load(message->access()); !status) return status;
+  if (!catalog_.has_lifetime()) access_.load_legacy_sessions(*message);
   exports_.load(*message);
   imports_.load(*message);
   generations_.clear();
@@ -119,28 +120,41 @@ Status PoolState::apply_command(const Record& record) {
   switch (command->operation_case()) {
     case proto::JournalCommand::kHostCommand:
       ++metadata_version_;
-      return apply_host_command(command->host_command(), record.header.client_id);
+      return apply_host_command(command->host_command(), record.header);
     case proto::JournalCommand::kOpenSession:
-      if (command->open_session().instance_name() == kNvmeInstanceName) {
-        exports_.get_pinned_hosts().set_pinned(command->open_session().credential_id(), true);
-      }
-      return sessions_.open_session(command->open_session(), record.header.epoch);
+      return open_session(command->open_session(), record.header.epoch);
     case proto::JournalCommand::kExpireClientId:
       close_session(command->expire_client_id(), /*keeps_claims=*/true);
       return {};
     case proto::JournalCommand::kBeginLifetime:
       ++metadata_version_;
-      catalog_.begin_lifetime(command->begin_lifetime());
-      if (command->begin_lifetime().data_generation() == exports_.get_data_generation()) return {};
-      imports_.record_rollback();
-      return add_operations(exports_.record_rollback(command->begin_lifetime().data_generation()));
+      return begin_lifetime(command->begin_lifetime());
     case proto::JournalCommand::OPERATION_NOT_SET:
       break;
   }
   return make_malformed_record_error(record);
 }
 
-Status PoolState::apply_host_command(const proto::Command& command, ClientId client_id) {
+Status PoolState::open_session(const proto::OpenSession& request, Epoch epoch) {
+  if (request.instance_name() == kNvmeInstanceName) {
+    exports_.get_pinned_hosts().set_pinned(request.credential_id(), true);
+  }
+  Status status = sessions_.open_session(request, epoch);
+  if (status) access_.begin_session(sessions_.get_last_client_id(), request);
+  return status;
+}
+
+Status PoolState::begin_lifetime(const proto::PoolLifetime& lifetime) {
+  const bool is_first = !catalog_.has_lifetime();
+  catalog_.begin_lifetime(lifetime);
+  if (is_first) access_.upgrade_writers();
+  if (lifetime.data_generation() == exports_.get_data_generation()) return {};
+  imports_.record_rollback();
+  return add_operations(exports_.record_rollback(lifetime.data_generation()));
+}
+
+Status PoolState::apply_host_command(const proto::Command& command, const RecordHeader& header) {
+  const ClientId client_id = header.client_id;
   if (is_volume_operation(command) && generations_.back().index.has_data()) {
     return make_error(ErrorCode::kCorruption, "a volume operation lacks its boundary record");
   }
@@ -155,7 +169,7 @@ Status PoolState::apply_host_command(const proto::Command& command, ClientId cli
       return {};
     case proto::Command::kFenceEarlierSessions:
       for (const ClientId fenced_id : sessions_.fence_earlier_sessions(client_id)) {
-        access_.end_session(fenced_id, /*keeps_claims=*/true);
+        access_.replace_session(fenced_id, client_id);
       }
       return {};
     case proto::Command::kCloseSession:
@@ -165,7 +179,7 @@ Status PoolState::apply_host_command(const proto::Command& command, ClientId cli
       close_session(client_id, command.close_session().keeps_claims());
       return {};
     case proto::Command::kAccess:
-      return access_.apply_command(command.access(), client_id);
+      return access_.apply_command(command.access(), client_id, header.sequence_number);
     case proto::Command::kCreateVolume:
       return create_volume(command.create_volume());
     case proto::Command::kResizeVolume:
@@ -198,7 +212,7 @@ Status PoolState::create_volume(const proto::Command::CreateVolume& command) {
 }
 
 Status PoolState::delete_volume(const proto::Command& command) {
-  Status status = access_.check_unclaimed(command.delete_volume().name());
+  Status status = access_.check_detached(command.delete_volume().name());
   if (!status && !command.is_forced()) return status;
   return add_operations(catalog_.delete_volume(command.delete_volume()));
 }
@@ -206,13 +220,13 @@ Status PoolState::delete_volume(const proto::Command& command) {
 Status PoolState::restore_snapshot(const proto::Command& command) {
   const auto& volume_names = command.restore_snapshot().volume_names();
   for (const std::string& name : volume_names) {
-    if (Status status = access_.check_unclaimed(name); !status && !command.is_forced()) {
+    if (Status status = access_.check_detached(name); !status && !command.is_forced()) {
       return status;
     }
   }
   Status status = add_operations(catalog_.restore_snapshot(command.restore_snapshot()));
   if (!status) return status;
-  for (const std::string& name : volume_names) access_.fence_registered_writer(name);
+  for (const std::string& name : volume_names) access_.fence_writers(name);
   return {};
 }
 

@@ -64,7 +64,9 @@ class PoolState {
   Status apply_effect(const Record& record);
   Status apply_block_record(const Record& record);
   Status apply_command(const Record& record);
-  Status apply_host_command(const proto::Command& command, ClientId client_id);
+  Status open_session(const proto::OpenSession& request, Epoch epoch);
+  Status begin_lifetime(const proto::PoolLifetime& lifetime);
+  Status apply_host_command(const proto::Command& command, const RecordHeader& header);
   Status create_volume(const proto::Command::CreateVolume& command);
   Status delete_volume(const proto::Command& command);
   Status restore_snapshot(const proto::Command& command);

@@ -16,4 +16,8 @@ struct DetachedStream {
 // stream is an open connection of a UringRuntime. Must not be called from its handle_data().
 DetachedStream detach_stream(std::unique_ptr<Stream> stream);
 
+// stream is an open Unix socket of a UringRuntime. Returns 0 if its peer is in a PID namespace that
+// this process cannot see.
+pid_t get_peer_process_id(const Stream& stream);
+
 }  // namespace pairstore

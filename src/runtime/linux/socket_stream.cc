@@ -83,6 +83,12 @@ class SocketStream final : public Stream, private EventSource {
     return getpeername(socket_.get(), peer.get(), &peer.size) == 0 ? peer.format_host() : "";
   }
 
+  [[nodiscard]] pid_t get_peer_process_id() const {
+    ucred peer{};
+    socklen_t size = sizeof(peer);
+    return getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? peer.pid : 0;
+  }
+
   void set_reading_paused(bool is_paused) override {
     if (std::exchange(is_paused_, is_paused) == is_paused || state_ != State::kConnected) return;
     if (!is_paused && input_->get_size() > 0) schedule_notification();
@@ -267,6 +273,10 @@ Result<std::unique_ptr<Stream>> adopt_socket_stream(EventLoop& loop, FileDescrip
 
 DetachedStream detach_stream(std::unique_ptr<Stream> stream) {
   return dynamic_cast<SocketStream&>(*stream).detach_socket();
+}
+
+pid_t get_peer_process_id(const Stream& stream) {
+  return dynamic_cast<const SocketStream&>(stream).get_peer_process_id();
 }
 
 Result<std::unique_ptr<Stream>> adopt_detached_stream(EventLoop& loop, DetachedStream detached) {

@@ -5,8 +5,9 @@
 
 namespace pairstore::simulation {
 
-// Acts as an administrator and two registered hosts. In each round one host takes a volume from the
-// other by force, while that one writes, and then loses its own access.
+// Acts as an administrator and two hosts, which are registered or are machines with the cluster
+// file. In each round, one host takes a volume from the other by force while that one writes, or a
+// restore fences both from the shared volume, or a process succeeds one that has died in a write.
 class AccessHost final : public Host {
  public:
   static constexpr const char* kVolumeName = "failover";
@@ -14,18 +15,27 @@ class AccessHost final : public Host {
   explicit AccessHost(RunContext& context) : Host(context, "access-host", 1) {}
 
  private:
-  struct RegisteredHost {
+  struct WriterHost {
     proto::HostRecord record;
     ClusterConfig config;
+    std::string origin;  // Empty unless the host has the cluster file.
     std::unique_ptr<PoolClient> client;
   };
 
   Task<> send_request() override;
   // A wrong answer is an error that check_error_is_expected() does not accept.
   Task<Status> run_round();
-  Task<Status> register_host(RegisteredHost& host, std::string name);
+  Task<Status> run_scenario(WriterHost& first, WriterHost& second);
+  Task<Status> register_host(WriterHost& host, std::string name, bool has_cluster_file);
+  // Replaces the host's process without closing its session.
+  void restart_host(WriterHost& host);
+  Task<Status> set_shared(bool is_shared);
+  Task<Status> verify_value(PoolClient& client, uint64_t expected_value, std::string_view event);
+  Task<Status> restart_fenced_host(WriterHost& fenced_host, PoolClient& writer);
+  Task<Status> restore_shared_volume(PoolClient& first, PoolClient& second);
+  Task<Status> succeed_dead_process(WriterHost& host);
   Task<Status> fail_over(PoolClient& old_writer, PoolClient& new_writer);
-  Task<Status> revoke_host(RegisteredHost& host);
+  Task<Status> revoke_host(WriterHost& host);
 
   SectorRange range_{.sector_count = 1};
   bool has_requested_volume_ = false;

@@ -41,13 +41,13 @@ Task<> CatalogHost::send_command() {
   const proto::Command command = draw_volume_command(get_context().random, model_);
   const ErrorCode expected_code = apply_volume_command(command, model_);
   has_unknown_command_outcome_ = true;
-  Status status = co_await get_client().execute_command(command);
+  Status status = co_await execute_when_detached(command);
   // After kSessionExpired the command is sent as a new request, which may be its second execution.
   ErrorCode repeated_code = expected_code;
   while (get_error_code(status) == ErrorCode::kSessionExpired) {
     check_error_is_expected(status.error());
     repeated_code = apply_volume_command(command, model_);
-    status = co_await get_client().execute_command(command);
+    status = co_await execute_when_detached(command);
   }
 
   const ErrorCode code = get_error_code(status);
@@ -60,6 +60,24 @@ Task<> CatalogHost::send_command() {
     get_context().report_violation("catalog: command type {} returned '{}', expected '{}'",
                                    std::to_underlying(command.operation_case()),
                                    describe_error_code(code), describe_error_code(expected_code));
+  }
+}
+
+Task<Status> CatalogHost::execute_when_detached(proto::Command command) {
+  const std::string name = command.has_restore_snapshot()
+                               ? command.restore_snapshot().volume_names(0)
+                               : command.delete_volume().name();
+  proto::Command release;
+  release.mutable_access()->mutable_release_claims();
+  while (true) {
+    Status status = co_await get_client().execute_command(command);
+    if (get_error_code(status) != ErrorCode::kFailedPrecondition || !volume_ids_.contains(name)) {
+      co_return status;
+    }
+    // An expired session leaves its claim, which the next one must join in order to release it.
+    status = co_await get_client().attach_volume(volume_ids_[name], /*is_forced=*/false);
+    if (status) status = co_await get_client().execute_command(release);
+    if (!status && status.error().code != ErrorCode::kSessionExpired) co_return status;
   }
 }
 

@@ -17,6 +17,8 @@ class CatalogHost final : public Host {
  private:
   Task<> send_request() override;
   Task<> send_command();
+  // Detaches this host from a volume if the pool refuses to delete or restore it under a writer.
+  Task<Status> execute_when_detached(proto::Command command);
   Task<> send_write(SectorRange range, SectorValues& expected_values);
   Task<> verify_catalog(PoolClient& client);
   Task<> verify_range(PoolClient& client, SectorRange range, const SectorValues& expected_values);

@@ -79,7 +79,7 @@ TEST_F(MoveTablesTest, NvmeHostPreventsTheBeginAndTheCommit) {
   host.set_name("database");
   host.set_version(1);
   host.set_credential_id(7);
-  ASSERT_TRUE(access_.apply_command(mapping, /*client_id=*/0));
+  ASSERT_TRUE(access_.apply_command(mapping, /*client_id=*/0, /*sequence_number=*/0));
   ASSERT_EQ(begin_export(1), ErrorCode::kOk);
 
   proto::OpenSession session;

@@ -77,6 +77,13 @@ TEST_F(ClusterClientTest, QueriesOtherPoolsOnlyIfTheLocatedPoolLacksTheVolume) {
   EXPECT_EQ(run_task(client.find_volume("")).error().code, kInvalidArgument);
 }
 
+TEST_F(ClusterClientTest, RefusesANameThatTwoPoolsHave) {
+  pool_a_.volume_sizes["twice"] = kMiB;
+  pool_b_.volume_sizes["twice"] = kGiB;
+  EXPECT_THAT(run_task(client_.find_volume("twice")).error().message,
+              testing::AllOf(HasSubstr("pool-a"), HasSubstr("pool-b")));
+}
+
 TEST_F(ClusterClientTest, WaitsOnceForAnUnresponsiveManager) {
   ClusterClient client(runtime_, cluster_, {.locate_volume = time_out_lookup});
   pool_a_.volume_sizes["volume"] = kMiB;

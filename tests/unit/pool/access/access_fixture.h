@@ -68,6 +68,11 @@ class AccessFixture : public testing::Test {
     }));
   }
 
+  Status lift_fence(const std::string& writer_name) {
+    return administer(
+        [&](auto& command) { command.mutable_access()->set_unfence_writer_name(writer_name); });
+  }
+
   Status attach_volume(PoolClient& client, bool is_forced = false) {
     return cluster_.run_task(client.attach_volume(kVolumeId, is_forced));
   }

@@ -41,6 +41,8 @@ TEST_F(WriterClaimTest, ForcedAttachFencesQueuedAndLaterWritesForGood) {
 
   const auto restarted = connect_as(alpha_);
   EXPECT_EQ(write_sector(*restarted), kReservationConflict);
+  EXPECT_EQ(get_code(attach_volume(*restarted)), kReservationConflict);
+  EXPECT_TRUE(lift_fence("alpha"));
   EXPECT_TRUE(attach_volume(*restarted));
   EXPECT_EQ(write_sector(*restarted), kOk);
   EXPECT_EQ(write_sector(*first), kReservationConflict);
@@ -107,6 +109,7 @@ TEST_F(WriterClaimTest, RestoreAndDeleteNeedForceWhileAHostHasTheClaim) {
     change.set_is_forced(true);
     EXPECT_TRUE(administer([&](auto& command) { command = change; }));
     EXPECT_NE(write_sector(*client), kOk);
+    EXPECT_EQ(lift_fence("alpha").has_value(), change.has_restore_snapshot());
   }
 }
 

@@ -1,0 +1,46 @@
+#include "host/gateway/gateway_identity.h"
+
+#include <filesystem>
+
+#include "host/client/local_machine.h"
+#include "host/gateway/export_connection.h"
+#include "protocol/writer_name.h"
+
+namespace pairstore {
+
+Result<GatewayIdentity> make_gateway_identity(const std::string& socket_path) {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::absolute(socket_path, error);
+  if (!error) path = std::filesystem::weakly_canonical(path, error);
+  if (error) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot resolve the socket path '{}': {}",
+                      socket_path, error.message());
+  }
+  const LocalMachine machine = read_local_machine();
+  return GatewayIdentity{.instance_name = fmt::format("nbd:{}:{}:{}", machine.node_name,
+                                                      machine.machine_id, path.string()),
+                         .origin = make_gateway_origin(machine.get_origin(), path.string())};
+}
+
+std::string make_device_socket_path(std::string_view device_name) {
+  return fmt::format("/run/pairstore-{}.sock", device_name);
+}
+
+bool is_abandoned_gateway(const GatewayIdentity& identity, const std::string& writer_name) {
+  const std::string own_name = make_writer_name(identity.origin);
+  const std::string socket_path = get_writer_socket_path(writer_name);
+  if (socket_path.empty() || writer_name == own_name ||
+      get_writer_machine(writer_name) != get_writer_machine(own_name)) {
+    return false;
+  }
+  const std::string file_name = std::filesystem::path(socket_path).stem();
+  const std::string device_name = file_name.substr(file_name.find('-') + 1);
+  std::error_code error;
+  if (socket_path == make_device_socket_path(device_name) &&
+      std::filesystem::exists(fmt::format("/sys/block/{}/pid", device_name), error)) {
+    return false;
+  }
+  return is_socket_unused(socket_path);
+}
+
+}  // namespace pairstore

@@ -1,0 +1,171 @@
+#include "protocol/writer_name.h"
+#include "unit/pool/access/access_fixture.h"
+
+namespace pairstore {
+namespace {
+
+using enum ErrorCode;
+
+class WriterIdentityTest : public AccessFixture {
+ protected:
+  std::unique_ptr<PoolClient> connect_from(const std::string& origin,
+                                           const std::string& instance_name = "",
+                                           bool keeps_claims = false) {
+    return create_pool_client(
+        cluster_.get_runtime(), fuzz::FuzzCluster::get_pool(),
+        {.instance_name = instance_name, .origin = origin, .keeps_claims = keeps_claims});
+  }
+
+  proto::VolumeInfo query_volume(const std::string& name = kVolumeName) {
+    return cluster_.run_task(administrator_->query_volumes(name)).value().volumes(0);
+  }
+
+  ErrorCode attach_with(PoolClient& client, proto::AccessCommand::AttachVolume conditions) {
+    conditions.set_volume_id(kVolumeId);
+    proto::Command command;
+    *command.mutable_access()->mutable_attach_volume() = conditions;
+    return get_code(cluster_.run_task(client.execute_command(command)));
+  }
+
+  ErrorCode restore_snapshot(bool is_forced) {
+    proto::Command::SnapshotSet snapshots;
+    snapshots.set_name("s");
+    snapshots.add_volume_names(kVolumeName);
+    std::ignore =
+        administer([&](auto& command) { *command.mutable_create_snapshot() = snapshots; });
+    return get_code(administer([&](proto::Command& command) {
+      *command.mutable_restore_snapshot() = snapshots;
+      command.set_is_forced(is_forced);
+    }));
+  }
+
+  // Repeats what a gateway of release 0.1.0 sends when it starts.
+  std::unique_ptr<PoolClient> start_old_gateway(const std::string& node_name) {
+    const auto temporary = connect_from("", "", /*keeps_claims=*/true);
+    EXPECT_TRUE(attach_volume(*temporary));
+    EXPECT_TRUE(detach_client(*temporary));
+    auto gateway = connect_from("", "nbd:" + node_name + ":0123456789abcdef:/run/a.sock:v");
+    std::ignore = attach_volume(*gateway);
+    return gateway;
+  }
+};
+
+TEST_F(WriterIdentityTest, FenceSurvivesRemappingRotationAndTakeover) {
+  EXPECT_TRUE(attach_volume(*connect_as(alpha_, "gateway")));
+  const auto second = connect_as(beta_);
+  EXPECT_TRUE(attach_volume(*second, /*is_forced=*/true));
+  EXPECT_TRUE(detach_client(*second));
+  EXPECT_TRUE(
+      administer([](auto& command) { command.mutable_access()->set_unmap_host_name("alpha"); }));
+  map_volume(alpha_, /*is_read_only=*/false);
+  const proto::HostRecord rotated = make_host("alpha", 0xaa, 2);
+  put_host(rotated);
+  cluster_.kill_owner();
+
+  const auto restarted = connect_as(rotated, "gateway");
+  EXPECT_THAT(attach_volume(*restarted).error().message, testing::HasSubstr("volume unfence"));
+  EXPECT_EQ(write_sector(*restarted), kReservationConflict);
+  EXPECT_EQ(get_code(lift_fence("beta")), kFailedPrecondition);
+  EXPECT_TRUE(lift_fence("alpha"));
+  EXPECT_EQ(write_sector(*restarted), kOk);
+}
+
+TEST_F(WriterIdentityTest, ClusterFileHasOneWritingMachineAndOneGateway) {
+  const auto gateway = connect_from("one:/a.sock", "a");
+  EXPECT_TRUE(attach_volume(*gateway));
+  for (const std::string origin : {"one:/b.sock", "two:/a.sock", "two", ""}) {
+    EXPECT_EQ(write_sector(*connect_from(origin)), kReservationConflict) << origin;
+  }
+  EXPECT_EQ(write_sector(*connect_from("one")), kOk);
+  EXPECT_EQ(write_sector(*gateway), kOk);
+}
+
+TEST_F(WriterIdentityTest, OnlyItsOwnMachineReplacesAnAbandonedGateway) {
+  const auto abandoned = connect_from("one:/a.sock", "a");
+  EXPECT_TRUE(attach_volume(*abandoned));
+  proto::AccessCommand::AttachVolume conditions;
+  conditions.set_replaced_writer_name(make_writer_name("one:/a.sock"));
+  EXPECT_EQ(attach_with(*connect_from("two:/b.sock"), conditions), kReservationConflict);
+  EXPECT_EQ(write_sector(*abandoned), kOk);
+  EXPECT_EQ(attach_with(*connect_from("one:/b.sock"), conditions), kOk);
+  EXPECT_EQ(write_sector(*abandoned), kReservationConflict);
+}
+
+TEST_F(WriterIdentityTest, NamedProgramTakesItsClaimToAnotherMachine) {
+  const auto first = connect_from("one", "database");
+  EXPECT_TRUE(attach_volume(*first));
+  const auto second = connect_from("two", "database");
+  EXPECT_TRUE(attach_volume(*second));
+  EXPECT_EQ(write_sector(*first), kFenced);
+}
+
+TEST_F(WriterIdentityTest, OldGatewaysRestartAndExcludeEachOther) {
+  EXPECT_EQ(write_sector(*start_old_gateway("one")), kOk);
+  EXPECT_EQ(write_sector(*start_old_gateway("two")), kReservationConflict);
+  EXPECT_EQ(write_sector(*start_old_gateway("one")), kOk);
+  const auto upgraded = connect_from(
+      make_gateway_origin(make_machine_origin("one", "0123456789abcdef"), "/run/a.sock"));
+  EXPECT_TRUE(attach_volume(*upgraded));
+}
+
+TEST_F(WriterIdentityTest, RestoreCountsAndFencesEveryWriterOfASharedVolume) {
+  EXPECT_TRUE(administer([](auto& command) { command.mutable_access()->set_is_shared(true); }));
+  const std::array writers{connect_as(alpha_), connect_from("one"), connect_from("")};
+  for (const auto& writer : writers) {
+    const auto only_writer = connect_as(beta_);
+    EXPECT_TRUE(attach_volume(*only_writer));
+    EXPECT_EQ(restore_snapshot(/*is_forced=*/false), kFailedPrecondition);
+    EXPECT_TRUE(detach_client(*only_writer));
+    EXPECT_TRUE(attach_volume(*writer));
+    EXPECT_EQ(restore_snapshot(/*is_forced=*/false), kFailedPrecondition);
+  }
+  EXPECT_EQ(restore_snapshot(/*is_forced=*/true), kOk);
+  for (const auto& writer : writers) EXPECT_EQ(write_sector(*writer), kReservationConflict);
+  EXPECT_EQ(get_code(attach_volume(*connect_from("one"))), kReservationConflict);
+  EXPECT_EQ(restore_snapshot(/*is_forced=*/false), kOk);
+}
+
+TEST_F(WriterIdentityTest, ResumptionNeedsTheSameContentsAndTheClaim) {
+  proto::AccessCommand::AttachVolume conditions;
+  *conditions.mutable_expected_identity() = query_volume().identity();
+  conditions.set_is_resumption(true);
+  EXPECT_EQ(attach_with(*connect_as(alpha_), conditions), kReservationConflict);
+  EXPECT_TRUE(attach_volume(*connect_as(alpha_)));
+  cluster_.kill_owner();
+  EXPECT_EQ(attach_with(*connect_as(alpha_), conditions), kOk);
+  EXPECT_EQ(restore_snapshot(/*is_forced=*/true), kOk);
+  EXPECT_EQ(attach_with(*connect_as(alpha_), conditions), kDataLoss);
+  *conditions.mutable_expected_identity() =
+      query_volume(std::string(kVolumeName) + "@s").identity();
+  EXPECT_EQ(attach_with(*connect_as(alpha_), conditions), kNotFound);
+}
+
+TEST_F(WriterIdentityTest, DeadProcessesWriteIsRefusedOnceItsSuccessorHasAttached) {
+  const auto dead = connect_as(alpha_);
+  const auto running = connect_as(alpha_);
+  EXPECT_EQ(write_sector(*dead), kOk);
+  EXPECT_EQ(write_sector(*running), kOk);
+  EXPECT_TRUE(attach_volume(*connect_as(alpha_)));
+  cluster_.kill_owner();
+  EXPECT_EQ(write_sector(*running), kOk);
+
+  const auto raw = open_raw(get_controller_endpoint(get_pool_as(alpha_), 1), Service::kHost);
+  HostRequest request{.client_id = dead->get_statistics().client_id,
+                      .sequence_number = 100,
+                      .length = kSectorSize,
+                      .volume_id = kVolumeId,
+                      .opcode = HostOpcode::kWrite};
+  EXPECT_EQ(send_raw(*raw, request, sector_), kWritesSuspended);
+
+  // A delayed resumption admits no write that was sent before it.
+  proto::Command resume;
+  resume.mutable_access()->mutable_resume_writes();
+  const HostRequest command{
+      .client_id = request.client_id, .sequence_number = 102, .opcode = HostOpcode::kCommand};
+  EXPECT_EQ(send_raw(*raw, command, view_as_bytes(resume.SerializeAsString())), kOk);
+  request.sequence_number = 101;
+  EXPECT_EQ(send_raw(*raw, request, sector_), kWritesSuspended);
+}
+
+}  // namespace
+}  // namespace pairstore
