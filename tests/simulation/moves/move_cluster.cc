@@ -7,31 +7,6 @@
 
 namespace pairstore::simulation {
 
-SimulatedPair::SimulatedPair(World& world, const std::string& name, uint64_t capacity_bytes)
-    : config(make_cluster_config(capacity_bytes)) {
-  PairConfig& pair = config.pairs[0];
-  pair.pools[0].name = name;
-  pair.journal_size_bytes = 8 * kMiB;
-  for (ControllerConfig& node : pair.controllers) {
-    node.address.host = node.link_address.host = node.name.insert(0, name + "-");
-  }
-  for (ShelfConfig& node : pair.shelves) node.address.host = node.name.insert(0, name + "-");
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    shelves.emplace_back(world, get_pool(), index).power_on();
-  }
-  for (size_t index = 0; index < kControllerCount; ++index) {
-    const PoolNodeOptions options{
-        .pool = get_pool(), .controller_index = index, .master_key = std::string(32, 'k')};
-    controllers.emplace_back(world, options).power_on();
-  }
-  Process& process = world.add_process(name + "-administrator");
-  administrator = &process.adopt_object(create_pool_client(process, get_pool()));
-}
-
-SimulatedController& SimulatedPair::get_owner() {
-  return controllers[controllers[0].get_status().is_serving() ? 0 : 1];
-}
-
 MoveCluster::MoveCluster(uint64_t seed, uint64_t last_pair_capacity) : world(seed) {
   spdlog::set_level(spdlog::level::err);
   pairs.emplace_back(world, "first", 64 * kMiB);

@@ -4,22 +4,10 @@
 
 #include "host/client/volume_client.h"
 #include "manager/moves/volume_move.h"
+#include "simulation/cluster/simulated_pair.h"
 #include "simulation/simulator/request_history.h"
 
 namespace pairstore::simulation {
-
-// Has its own ClusterConfig, so a host that starts with one pair knows no other.
-struct SimulatedPair {
-  SimulatedPair(World& world, const std::string& name, uint64_t capacity_bytes);
-
-  [[nodiscard]] PoolLocator get_pool() const { return {.cluster = &config}; }
-  SimulatedController& get_owner();
-
-  ClusterConfig config;
-  std::deque<SimulatedShelf> shelves;
-  std::deque<SimulatedController> controllers;
-  PoolClient* administrator = nullptr;
-};
 
 // Three pairs, and hosts whose requests are checked for linearizability.
 class MoveCluster {

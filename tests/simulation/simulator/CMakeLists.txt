@@ -3,7 +3,7 @@ if(NOT PAIRSTORE_TEST_HOOKS)
 endif()
 
 pairstore_add_library(simulation pairstore_simulated_cluster pairstore_linearizability
-                      pairstore_cli_bench)
+                      pairstore_cli_bench pairstore_manager_moves)
 
 add_executable(pairstore_simulator main/main.cc main/seed_runner.cc)
 target_link_libraries(pairstore_simulator PRIVATE pairstore_simulation CLI11::CLI11)

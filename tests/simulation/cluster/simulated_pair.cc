@@ -1,0 +1,46 @@
+#include "simulation/cluster/simulated_pair.h"
+
+#include <algorithm>
+
+namespace pairstore::simulation {
+
+SimulatedPair::SimulatedPair(World& world, const std::string& name, uint64_t capacity_bytes,
+                             uint64_t journal_size_bytes)
+    : administrator_process(world.add_process(name + "-administrator")),
+      config(make_cluster_config(capacity_bytes)) {
+  PairConfig& pair = config.pairs[0];
+  pair.pools[0].name = name;
+  pair.journal_size_bytes = journal_size_bytes;
+  for (ControllerConfig& node : pair.controllers) {
+    node.address.host = node.link_address.host = node.name.insert(0, name + "-");
+  }
+  for (ShelfConfig& node : pair.shelves) node.address.host = node.name.insert(0, name + "-");
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    shelves.emplace_back(world, get_pool(), index).power_on();
+  }
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    const PoolNodeOptions options{
+        .pool = get_pool(), .controller_index = index, .master_key = std::string(32, 'k')};
+    controllers.emplace_back(world, options).power_on();
+  }
+  connect_administrator();
+}
+
+SimulatedController& SimulatedPair::get_owner() {
+  return controllers[controllers[0].get_status().is_serving() ? 0 : 1];
+}
+
+bool SimulatedPair::is_in_sync() const {
+  return std::ranges::any_of(controllers, [](const SimulatedController& controller) {
+    const proto::PoolStatus status = controller.get_status();
+    return status.is_serving() && status.record().mirror_state() == proto::MIRROR_STATE_IN_SYNC;
+  });
+}
+
+void SimulatedPair::connect_administrator() {
+  administrator_process.kill();
+  administrator =
+      &administrator_process.adopt_object(create_pool_client(administrator_process, get_pool()));
+}
+
+}  // namespace pairstore::simulation
