@@ -612,14 +612,15 @@ components:
     Move:
       type: object
       additionalProperties: false
-      required: [id, volumes, source, destination, state, round, copied_bytes, total_bytes,
+      required: [id, volumes, source, destination, state, prepared, round, copied_bytes, total_bytes,
                  write_limit_bytes_per_second, cutover_ms, cancel_reason]
       properties:
         id: {type: string}
         volumes: {type: array, items: {type: string}}
         source: {type: string}
         destination: {type: string}
-        state: {type: string, enum: [copying, committed, finished, cancelled]}
+        state: {type: string, enum: [copying, committed, in_doubt, finished, cancelled]}
+        prepared: {type: boolean, description: The bulk copy is on the disks of the destination}
         round: {type: integer, format: int64, minimum: 0}
         copied_bytes: {type: integer, format: int64, minimum: 0}
         total_bytes: {type: integer, format: int64, minimum: 0}

@@ -120,24 +120,20 @@ Status Catalog::record_move(const std::string& name, const PoolLocator& destinat
 Result<bool> Catalog::wait_for_cutover(const std::string& name, const PoolLocator& pool,
                                        const proto::QueryResult& family, Duration timeout) {
   if (!family.volumes().empty()) return false;
-  const std::string key = kVolumePrefix + split_snapshot_name(name).first;
   const auto start_time = std::chrono::steady_clock::now();
   bool is_moving = !family.moving_names().empty();
   for (Duration delay{}; delay < timeout; delay = std::chrono::steady_clock::now() - start_time) {
-    const auto entry = store_.read_key(key);
+    const auto entry = store_.read_key(kVolumePrefix + split_snapshot_name(name).first);
     if (!entry) return forward_error(entry);
-    if (entry->is_present() && entry->value != pool.get_pool().name) return true;
-    if (!entry->is_present() && !is_moving) return false;
-    if (!is_moving || delay >= kMoverDelay) {
-      const auto holder = find_holder(name, std::min(timeout, kSearchTimeout));
-      if (holder && !holder->contents.volumes().empty()) {
-        const Correction correction{split_snapshot_name(name).first, entry->revision,
-                                    holder->pool.get_pool().name};
-        const Status status = apply_corrections(store_, {&correction, 1});
-        return status ? Result<bool>(true) : forward_error(status);
-      }
-      if (!holder && !is_moving) return false;
+    if (entry->value != pool.get_pool().name && (entry->is_present() || !is_moving)) {
+      return entry->is_present();
     }
+    const Result<Presence> presence = is_moving && delay < kMoverDelay
+                                          ? Presence::kMoving
+                                          : correct_entry(name, entry->revision, timeout);
+    if (!presence) return forward_error(presence);
+    if (*presence == Presence::kListed) return true;
+    if (*presence == Presence::kAbsent && !is_moving) return false;
     std::this_thread::sleep_for(kEntryPollInterval);
     const auto current = pools_.query_pool(pool, make_family_selector(name), timeout);
     if (!current) return forward_error(current);
@@ -148,6 +144,18 @@ Result<bool> Catalog::wait_for_cutover(const std::string& name, const PoolLocato
       ErrorCode::kUnavailable,
       "'{}' is moving from or to pool {}, and its move has not finished; see `pairstore move list`",
       name, pool.get_pool().name);
+}
+
+Result<Catalog::Presence> Catalog::correct_entry(const std::string& name, Revision revision,
+                                                 Duration timeout) {
+  const Result<LocatedFamily> holder = find_holder(name, std::min(timeout, kSearchTimeout));
+  if (!holder) return Presence::kAbsent;
+  if (holder->contents.volumes().empty()) return Presence::kMoving;
+  const Correction correction{split_snapshot_name(name).first, revision,
+                              holder->pool.get_pool().name};
+  const Status status = apply_corrections(store_, {&correction, 1});
+  if (!status) return forward_error(status);
+  return Presence::kListed;
 }
 
 Result<LocatedFamily> Catalog::fetch_family(const std::string& name, Duration timeout) {

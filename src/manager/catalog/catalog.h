@@ -49,6 +49,11 @@ class Catalog {
   Status index_pairs(Duration timeout);
 
  private:
+  enum class Presence : uint8_t { kListed, kMoving, kAbsent };
+
+  // Asks every pool, and points the entry to one that lists the family, unless it has changed since
+  // revision.
+  Result<Presence> correct_entry(const std::string& name, Revision revision, Duration timeout);
   Result<PoolLocator> search_pools(const std::string& name, Duration timeout);
   // Returns the pool that lists the name's family, or else one that takes part in its move.
   Result<LocatedFamily> find_holder(const std::string& name, Duration timeout);

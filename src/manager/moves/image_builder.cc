@@ -77,9 +77,9 @@ ChangeSet collect_changes(const proto::MoveQueryResult& result) {
   return changes;
 }
 
-// Sets the total of the progress, and refuses to fill the destination, which would fail the writes
-// of its own hosts.
-Task<Status> check_required_space(MoveContext& context, const ImageMap& images) {
+// Sets the total of the progress, and reserves it in the destination, so that neither other moves
+// nor the destination's hosts can take it.
+Task<Status> reserve_required_space(MoveContext& context, const ImageMap& images) {
   uint64_t required_bytes = 0;
   for (const MoveImage& image : std::views::values(images)) {
     for (uint64_t offset = image.copied_offset(); offset < image.item().size_bytes();) {
@@ -90,9 +90,13 @@ Task<Status> check_required_space(MoveContext& context, const ImageMap& images) 
     }
   }
   context.progress.set_total_bytes(context.progress.copied_bytes() + required_bytes);
+  proto::MoveCommand command;
+  command.set_reserve_space(required_bytes);
+  const Status status = co_await context.destination.execute_command(command);
+  if (!status && status.error().code != ErrorCode::kNoSpace) co_return status;
   const auto listing = co_await context.destination.send_query(make_list_moves_query());
   if (!listing) co_return forward_error(listing);
-  if (required_bytes <= listing->free_bytes()) co_return Status();
+  if (required_bytes <= listing->free_bytes()) co_return status;
   co_return make_error(ErrorCode::kNoSpace,
                        "pool {} has {} bytes free, and the move needs {} more; free space there or "
                        "choose another destination",
@@ -155,7 +159,7 @@ Task<Result<ImageMap>> build_images(MoveContext& context) {
 
   ImageMap images = plan_images(*listing, *existing_images);
   Status status = co_await delete_unused_images(context, *existing_images, images);
-  if (status) status = co_await check_required_space(context, images);
+  if (status) status = co_await reserve_required_space(context, images);
   for (MoveImage& image : std::views::values(images)) {
     const bool is_current = image.volume_id() != 0 && is_complete(image) &&
                             existing_images->at(image.item().id()).item().SerializeAsString() ==

@@ -29,6 +29,11 @@ void RangeSet::add_range(uint64_t begin, uint64_t end) {
   total_length_ += end - begin;
 }
 
+void RangeCopier::abort_copy(const Error& error) {
+  if (status_) status_ = std::unexpected(error);
+  condition_.notify_all();
+}
+
 Task<> RangeCopier::submit_changes(VolumeId source_id, VolumeId destination_id,
                                    const ChangeSet& changes) {
   for (const auto& range : changes.zeroed_ranges.get_end_offsets()) {
@@ -60,7 +65,10 @@ Task<> RangeCopier::reserve_request(uint64_t buffer_size) {
     const TimePoint now = clock_.get_time();
     rate_limiter_.charge_cost(divide_by_rate(buffer_size, bytes_per_second_), now);
     const Duration delay = rate_limiter_.get_delay(now);
-    if (delay > Duration::zero()) co_await sleep_for(clock_, delay);
+    if (delay > Duration::zero()) {
+      const Task<bool> wait = condition_.wait_until([this] { return !status_; }, delay);
+      co_await wait;
+    }
   }
   while (request_count_ == kMaxRequestCount || buffered_bytes_ + buffer_size > kMaxBufferedBytes) {
     co_await condition_.wait();

@@ -50,6 +50,9 @@ class RangeCopier {
   // A rate of 0 means no limit.
   void limit_rate(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
 
+  // Ends the current copy, as a failed request does.
+  void abort_copy(const Error& error);
+
   // Returns once the last request has been submitted. changes must stay valid until then.
   Task<> submit_changes(VolumeId source_id, VolumeId destination_id, const ChangeSet& changes);
   // Waits for all submitted requests, and returns the first error since the previous call.

@@ -99,6 +99,7 @@ class Mover {
     context_.progress.set_copied_bytes(state.progress().copied_bytes());
     context_.progress.set_total_bytes(state.progress().total_bytes());
     const Task<> reporter = report_periodically();
+    const Task<> watcher = watch_destination();
     Status status = co_await wait_for_destination(state);
     if (status) status = co_await run_round(state);
     while (!status && status.error().code == ErrorCode::kNotFound) {
@@ -168,6 +169,7 @@ class Mover {
       context_.source.set_round(--round_);
       co_return status;
     }
+    started_round_ = round_;
     record_probe("move.round_started");
     command.mutable_open_import()->set_source_pool_name(context_.move.source.get_pool().name);
     *command.mutable_open_import()->mutable_volume_names() = state.volume_names();
@@ -186,13 +188,30 @@ class Mover {
   Task<> report_periodically() {
     while (true) {
       co_await sleep_for(context_.clock, kReportInterval);
-      // The round's own requests fail too: its snapshots are deleted, or its round is fenced.
-      std::ignore = co_await context_.report_progress();
+      const bool is_started = started_round_ == round_;
+      const uint64_t round = round_;
+      const auto report = co_await context_.report_progress();
+      // A copy of snapshots would not notice that the move was cancelled or taken over.
+      if (!report && !report.error().is_retryable() && is_started && round == round_) {
+        context_.copier.abort_copy(report.error());
+      }
+    }
+  }
+
+  // A slow copy would notice a rollback only at its next write.
+  Task<> watch_destination() {
+    while (true) {
+      co_await sleep_for(context_.clock, kReportInterval);
+      const auto listing = co_await context_.destination.send_query(make_list_moves_query());
+      if (!listing && listing.error().code == ErrorCode::kDataLoss) {
+        context_.copier.abort_copy(listing.error());
+      }
     }
   }
 
   MoveContext context_;
   uint64_t round_ = 0;
+  std::optional<uint64_t> started_round_;  // The last that the source has accepted from this mover.
   uint64_t previous_round_bytes_ = UINT64_MAX;
   std::optional<TimePoint> hold_time_;
 };

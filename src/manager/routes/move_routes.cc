@@ -23,6 +23,7 @@ Json describe_move(const PoolLocator& source, const Export& move) {
           {"source", source.get_pool().name},
           {"destination", move.destination().pool_name()},
           {"state", absl::AsciiStrToLower(Export::State_Name(move.state()))},
+          {"prepared", move.is_prepared()},
           {"round", move.round()},
           {"copied_bytes", progress.copied_bytes()},
           {"total_bytes", progress.total_bytes()},

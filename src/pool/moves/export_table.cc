@@ -125,6 +125,7 @@ Result<proto::MoveQueryResult::Redirect> ExportTable::get_redirect(VolumeId volu
   *redirect.mutable_destination() = move.destination();
   redirect.set_volume_id(move.destination_ids(index));
   redirect.set_destination_client_id(move.destination_client_id());
+  if (index < move.content_ids_size()) redirect.set_content_id(move.content_ids(index));
   return redirect;
 }
 
@@ -215,6 +216,7 @@ ExportTable::Operations ExportTable::commit_export(Export& move, const MoveComma
   std::vector<VolumeOperation> operations = delete_temporary_snapshots(move, {});
   for (const Volume* volume : volumes) {
     move.add_source_ids(volume->id());
+    if (command.protocol_version() != 0) move.add_content_ids(volume->content_id());
     *move.add_source_access() = access_.describe_volume(volume->id());
   }
   if (command.protocol_version() == 0 || is_mutation_enabled("move-source-retention")) {
@@ -282,6 +284,7 @@ void ExportTable::revert_export(ExportHandle move, const std::string& reason) {
   catalog_.set_moved(move->source_ids(), false);
   move->clear_source_ids();
   move->clear_source_access();
+  move->clear_content_ids();
   move->clear_destination_ids();
   move->set_cancel_reason(reason.substr(0, kMaxCancelReasonSize));
   end_export(move, Export::CANCELLED);

@@ -46,7 +46,9 @@ void ExportTracker::record_write(const HostRequest& request) {
 
 Status ExportTracker::check_command(const proto::Command& command) const {
   const proto::MoveCommand& move = command.move();
-  if (move.has_begin_export() || move.has_start_round()) return check_mover_version(move);
+  if (move.has_begin_export() || move.has_start_round() || move.has_open_import()) {
+    return check_mover_version(move);
+  }
   if (!move.has_commit_export()) return {};
   if (Status status = exports_.check_round(move.move_id(), move.round()); !status) return status;
   if (const auto entry = tracked_exports_.find(move.move_id()); entry != tracked_exports_.end()) {

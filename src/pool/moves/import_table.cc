@@ -84,6 +84,10 @@ ImportTable::Operations ImportTable::apply_command(const proto::MoveCommand& com
     return forward_error(status);
   }
   Import& move = imports_.at(command.move_id());
+  if (command.has_reserve_space()) {
+    move.set_reserved_bytes(command.reserve_space());
+    return {};
+  }
   return command.has_put_image() ? put_image(move, command.put_image())
                                  : delete_image(move, command.delete_image_of_item());
 }
@@ -105,6 +109,7 @@ ImportTable::Operations ImportTable::open_import(const proto::MoveCommand& comma
     }
     if (command.round() >= entry->second.round()) {
       entry->second.set_protocol_version(command.protocol_version());
+      entry->second.clear_reserved_bytes();
     }
     entry->second.set_round(std::max(entry->second.round(), command.round()));
     const Status status = check_round(command.move_id(), command.round());

@@ -1,6 +1,7 @@
 #include "pool/moves/move_queries.h"
 
 #include "protocol/frame.h"
+#include "protocol/volume_rules.h"
 
 namespace pairstore {
 namespace {
