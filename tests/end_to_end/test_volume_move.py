@@ -9,6 +9,7 @@ from harness.bench_process import BenchProcess
 from harness.cluster import Cluster, JsonObject
 from harness.gateway import Gateway
 from harness.hosts import register_host
+from harness.nvme_initiator import SUCCESS, NvmeInitiator, get_namespace_id
 from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
 
@@ -55,10 +56,9 @@ def test_move_survives_kills_of_both_owners_and_the_manager(
         snapshots[f"data@{name}"] = bytes(writer.expected_contents)
     attached_snapshot = start_gateway("data@first").connect("data@first")
     writer.start_load()
-    move = start_slow_move(cluster, "2M")
+    move = start_slow_move(cluster, "1M")
     for node in ("pair0-a", "pair1-a", "manager"):
-        if node != "manager":
-            cluster.wait_for_pools(node, mirror_state="in_sync")
+        assert [entry["state"] for entry in list_moves(cluster)] == ["copying"]
         cluster.run_dev("kill", node)
         writer.wait_for_progress()
     cluster.run_dev("start", "manager")
@@ -104,6 +104,81 @@ def test_catalog_commands_succeed_during_cutovers(cluster: Cluster) -> None:
             duplicate = cluster.run("volume", "create", "data", "--size", "1M", expected_status=1)
             assert "already exists" in duplicate.stderr
         moves.result()
+
+
+def test_listings_clones_and_snapshots_find_volumes_during_cutovers(cluster: Cluster) -> None:
+    volumes = [cluster.create_volume(name, "1M") for name in ("data", "log")]
+    group = ("--volume", "data", "--volume", "log")
+    cluster.run("snapshot", "create", "nightly", *group)
+
+    def move_repeatedly() -> None:
+        for pair in ("pair1", "pair0") * 15:
+            cluster.run("volume", "move", *volumes, "--to", pair)
+
+    def check_listings() -> None:
+        names = [volume["name"] for volume in cluster.run_json("volume", "list")["volumes"]]
+        assert [name for name in names if name != "copy"] == volumes
+        snapshots = cluster.run_json("snapshot", "list")["snapshots"]
+        assert [entry["volume"] for entry in snapshots if entry["name"] == "nightly"] == volumes
+
+    def clone_snapshot() -> None:
+        cluster.run("volume", "clone", "copy", "--from", "data@nightly")
+        cluster.run("volume", "delete", "copy")
+
+    def snapshot_group() -> None:
+        cluster.run("snapshot", "create", "hourly", *group)
+        cluster.run("snapshot", "delete", "hourly", *group)
+
+    def repeat_during_moves(action: Callable[[], None]) -> None:
+        while not moves.done():
+            action()
+
+    with ThreadPoolExecutor(max_workers=4) as executor:
+        moves = executor.submit(move_repeatedly)
+        list(executor.map(repeat_during_moves, (check_listings, clone_snapshot, snapshot_group)))
+        moves.result()
+
+
+def test_move_does_not_separate_volumes_that_are_snapshotted_together(
+    cluster: Cluster, start_gateway: Callable[..., Gateway]
+) -> None:
+    for name in ("data", "log", "index"):
+        cluster.create_volume(name)
+    VerifyingWriter(start_gateway("data").connect("data")).write_batch(50)
+    cluster.run("snapshot", "create", "first", "--volume", "log", "--volume", "index")
+    refusal = cluster.run("volume", "move", "log", "--to", "pair1", expected_status=1)
+    assert "snapshotted together" in refusal.stderr and "index" in refusal.stderr
+
+    move = start_slow_move(cluster, "128K")
+    cluster.run("snapshot", "create", "second", "--volume", "data", "--volume", "log")
+    wait_until(lambda: not list_moves(cluster), "the move is cancelled")
+    assert get_pool(cluster, "data") == move["source"]
+    refusal = cluster.run("volume", "move", "data", "--to", "pair1", expected_status=1)
+    assert "index log" in refusal.stderr
+    cluster.run("volume", "move", "data", "log", "index", "--to", "pair1")
+
+
+@pytest.mark.parametrize("has_takeover", [False, True])
+def test_move_is_refused_while_an_nvme_host_reconnects(
+    cluster: Cluster, has_takeover: bool
+) -> None:
+    host = NvmeInitiator(cluster, "db1", cluster.create_volume("data"))
+    namespace_id = get_namespace_id(cluster, "data")
+    path = host.connect_path("pair0-a")
+    assert path.write_sector(namespace_id, b"1") == SUCCESS
+    path.drop_connections()
+    if has_takeover:
+        cluster.run("takeover", "pair0-a")
+    for command in ("volume move data --to pair1", "pair drain pair0"):
+        assert "NVMe" in cluster.run(*command.split(), expected_status=1).stderr
+
+    path = host.connect_path("pair0-b" if has_takeover else "pair0-a")
+    assert path.write_sector(namespace_id, b"2") == SUCCESS
+    path.disconnect()
+    wait_until(
+        lambda: cluster.run("pair", "drain", "pair0", expected_status=None).returncode == 0,
+        "the orderly shutdown permits the move",
+    )
 
 
 def test_cancelled_move_frees_the_destination(
