@@ -51,7 +51,8 @@ def test_requests_of_a_closed_nbd_connection_are_not_charged(cluster, start_gate
     cluster.run("volume", "limit", "db", "--iops", 1)
     abandoned = gateway.connect("db")
     send_raw_reads(abandoned, 1000, 512)
-    wait_until(lambda: select.select([abandoned.aio_get_fd()], [], [], 0)[0], "a reply arrives")
+    descriptor = abandoned.aio_get_fd()
+    wait_until(lambda: select.select([descriptor], [], [], 0)[0], "a reply arrives")
     del abandoned
     handle = gateway.connect("db")
     wait_for_reply(handle, start_write(handle, 4096))

@@ -147,6 +147,7 @@ Status VolumeCatalog::create_volume(const proto::Command::CreateVolume& command)
   if (!status) return status;
   Volume& volume = add_volume(command.name(), Volume());
   volume.set_size_bytes(command.size_bytes());
+  if (command.is_reserved()) volume.mutable_limits()->set_is_reserved(true);
   volume.set_lineage_id(volume.id());
   return {};
 }
