@@ -9,42 +9,80 @@ namespace {
 // Longer reads come from streams and backups, which would evict the blocks that are read again.
 constexpr uint64_t kMaxCachedReadBlocks = 16;
 
+std::unexpected<Error> make_lost_block_error(VolumeId volume_id, uint64_t block_index,
+                                             BlockPointer pointer) {
+  return make_error(ErrorCode::kIoError,
+                    "the {} of the block at offset {} of volume ID {} are unreadable; see "
+                    "'pairstore loss list'",
+                    pointer == kUnmappedBlock ? "map entries" : "contents",
+                    block_index * kBlockSize, volume_id);
+}
+
 }  // namespace
 
-BlockReader::BlockReader(PageStore& pages, uint64_t cache_size_bytes)
-    : pages_(pages), max_cached_blocks_(cache_size_bytes / kCachedBlockSize) {}
+BlockReader::BlockReader(PageStore& pages, uint64_t cache_size_bytes, FailureHandler on_failure)
+    : pages_(pages),
+      max_cached_blocks_(cache_size_bytes / kCachedBlockSize),
+      on_failure_(std::move(on_failure)) {}
 
-void BlockReader::read_blocks(std::shared_ptr<const BlockMapState> map, BlockRange range,
-                              MutableByteSpan destination, Callback<Status> on_complete) {
+void BlockReader::read_sectors(std::shared_ptr<const BlockMapState> map, BlockRange range,
+                               SectorMasks unneeded_sectors, MutableByteSpan destination,
+                               Callback<Status> on_complete) {
   PAIRSTORE_CHECK(destination.size() == range.block_count * kBlockSize);
-  reads_.add_task(run_read(std::move(map), range, destination, std::move(on_complete)));
+  reads_.add_task(run_read(std::move(map), range, std::move(unneeded_sectors), destination,
+                           std::move(on_complete)));
 }
 
 Task<> BlockReader::run_read(std::shared_ptr<const BlockMapState> map, BlockRange range,
-                             MutableByteSpan destination, Callback<Status> on_complete) {
-  Status status = co_await fill_destination(*map, range, destination);
+                             SectorMasks unneeded_sectors, MutableByteSpan destination,
+                             Callback<Status> on_complete) {
+  Status status = co_await fill_destination(*map, range, unneeded_sectors, destination);
+  if (!status) on_failure_(map->family_ids.at(range.volume_id), get_block_interval(range));
   map.reset();
   std::exchange(on_complete, nullptr)(std::move(status));
 }
 
-Task<Status> BlockReader::fill_destination(const BlockMapState& map, BlockRange range,
-                                           MutableByteSpan destination) {
-  const auto pointers = co_await find_block_pointers(pages_, map, range);
-  if (!pointers) co_return forward_error(pointers);
-
-  absl::InlinedVector<BlockRead, 4> reads;
-  for (size_t index = 0; index < pointers->size(); ++index) {
-    const BlockPointer pointer = (*pointers)[index];
-    std::byte* block = &destination[index * kBlockSize];
-    if (pointer == kUnreadableBlock) {
-      co_return make_error(ErrorCode::kIoError,
-                           "the contents of block {} of volume {} are lost; overwrite the block",
-                           range.first_block + index, range.volume_id);
+Task<Status> BlockReader::read_partial_block(const BlockMapState& map, VolumeId volume_id,
+                                             uint64_t block_index, SectorMask sectors,
+                                             std::byte* destination) {
+  record_probe("store.partial_block_read");
+  std::memset(destination, 0, kBlockSize);
+  const std::vector<BlockPart> parts =
+      co_await find_block_parts(pages_, map, volume_id, block_index);
+  for (const BlockPart& part : parts) {
+    if ((part.sectors & sectors) == 0 || part.pointer.address == 0) continue;
+    if (!is_stored_block(part.pointer)) {
+      co_return make_lost_block_error(volume_id, block_index, part.pointer);
     }
-    if (pointer.address == 0) {
+    std::vector<BlockPointer> pointers{part.pointer};
+    const Result<Bytes> contents =
+        co_await read_block_list(pages_.get_log().get_array(), std::move(pointers));
+    if (!contents) co_return forward_error(contents);
+    copy_sectors(part.sectors, contents->data(), destination);
+  }
+  co_return Status();
+}
+
+Task<Status> BlockReader::fill_destination(const BlockMapState& map, BlockRange range,
+                                           const SectorMasks& unneeded_sectors,
+                                           MutableByteSpan destination) {
+  const std::vector<BlockPointer> pointers =
+      co_await find_block_pointers(pages_, map, range, &views_);
+  absl::InlinedVector<BlockRead, 4> reads;
+  for (size_t index = 0; index < pointers.size(); ++index) {
+    const BlockPointer pointer = pointers[index];
+    std::byte* block = &destination[index * kBlockSize];
+    if (is_stored_block(pointer)) {
+      if (!copy_from_cache(pointer, block)) reads.push_back({pointer, block});
+    } else if (pointer.address == 0) {
       std::memset(block, 0, kBlockSize);
-    } else if (!copy_from_cache(pointer, block)) {
-      reads.push_back({pointer, block});
+    } else if (pointer == kPartialBlock) {
+      const SectorMask sectors = unneeded_sectors.empty() ? kAllSectors : ~unneeded_sectors[index];
+      const Status status = co_await read_partial_block(map, range.volume_id,
+                                                        range.first_block + index, sectors, block);
+      if (!status) co_return status;
+    } else {
+      co_return make_lost_block_error(range.volume_id, range.first_block + index, pointer);
     }
   }
   if (reads.empty()) co_return Status();

@@ -21,7 +21,7 @@ uint64_t scale_to_new_segment(const SegmentLog& log, const SegmentUsage& usage, 
 uint64_t estimate_free_blocks(const SegmentLog& log) {
   uint64_t block_count = log.get_writable_blocks();
   for (const auto& [segment_id, usage] : log.get_segments()) {
-    if (!log.is_collectable(segment_id)) continue;
+    if (!log.is_collectable(segment_id) || usage.is_held_by_detached_pages()) continue;
     block_count += scale_to_new_segment(
         log, usage, usage.live_blocks == 0 ? usage.end_offset : usage.collected_offset);
   }
@@ -51,8 +51,8 @@ std::vector<SegmentId> GarbageCollector::list_victims(Purpose purpose) const {
     if (usage.live_blocks == 0 || !log_.is_collectable(segment_id)) continue;
     const bool is_eligible = purpose == Purpose::kFreeSpace
                                  ? usage.live_blocks <= plan_.max_victim_live_blocks
-                                 : log_.get_array().get_segment_state(segment_id).needs_relocation;
-    if (!is_eligible || damaged_segment_ids_.contains(segment_id)) continue;
+                                 : exceptions_.needs_relocation(log_.get_array(), segment_id);
+    if (!is_eligible || exceptions_.blocked_ids.contains(segment_id)) continue;
     // A partly collected segment is finished first.
     candidates.emplace_back(usage.collected_offset > 0 ? 0 : usage.live_blocks, segment_id);
   }
@@ -90,7 +90,7 @@ Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) 
   const uint32_t step = log_.get_array().get_segment_state(segment_id).max_stripe_blocks;
   uint32_t offset = usage.collected_offset;
   while (offset < usage.end_offset && should_continue(purpose) &&
-         !damaged_segment_ids_.contains(segment_id)) {
+         !exceptions_.blocked_ids.contains(segment_id)) {
     const uint32_t end_offset = std::min(offset + step, usage.end_offset);
     const uint64_t block_count = end_offset - offset;
     const uint64_t max_live_blocks = std::min<uint64_t>(block_count, usage.live_blocks);
@@ -108,19 +108,14 @@ Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) 
   }
 }
 
-Task<Result<size_t>> GarbageCollector::move_stripes(SegmentId segment_id, uint32_t offset,
-                                                    uint32_t end_offset) {
+Task<Result<BlockMapWriter::Relocation>> GarbageCollector::move_stripes(SegmentId segment_id,
+                                                                        uint32_t offset,
+                                                                        uint32_t end_offset) {
   std::vector<TaggedBlock> blocks;
   while (offset < end_offset) {
     const Result<StripeSummary> summary =
         co_await log_.get_array().read_stripe_summary(segment_id, offset);
-    if (!summary) {
-      record_probe("store.segment_damaged");
-      damaged_segment_ids_.insert(segment_id);
-      logger_.log_error("segment {} stays allocated until all its blocks are overwritten: {}",
-                        segment_id, summary.error().message);
-      co_return 0;
-    }
+    if (!summary) co_return BlockMapWriter::Relocation{.read_status = forward_error(summary)};
     blocks.insert(blocks.end(), summary->blocks.begin(), summary->blocks.end());
     offset = summary->next_offset;
   }
@@ -129,14 +124,28 @@ Task<Result<size_t>> GarbageCollector::move_stripes(SegmentId segment_id, uint32
 
 Task<> GarbageCollector::finish_oldest_move() {
   const Move& move = moves_.front();
-  const Result<size_t> live_count = co_await move.task;
-  if (!live_count) {
-    status_ = forward_error(live_count);
-  } else if (!damaged_segment_ids_.contains(move.segment_id)) {
-    moved_blocks_ += *live_count + kMoveCostBlocks;
-    log_.set_collected_offset(move.segment_id, move.end_offset);
+  const Result<BlockMapWriter::Relocation> relocation = co_await move.task;
+  if (!relocation) {
+    status_ = forward_error(relocation);
+  } else {
+    moved_blocks_ += relocation->live_count + kMoveCostBlocks;
+    if (!relocation->read_status) block_segment(move.segment_id, relocation->read_status.error());
+    if (!exceptions_.blocked_ids.contains(move.segment_id)) {
+      log_.set_collected_offset(move.segment_id, move.end_offset);
+    }
   }
   moves_.pop_front();
+}
+
+void GarbageCollector::block_segment(SegmentId segment_id, const Error& cause) {
+  if (!exceptions_.blocked_ids.insert(segment_id).second) return;
+  exceptions_.damaged_ids.insert(segment_id);
+  record_probe("store.segment_damaged");
+  logger_.log_warning("segment {} stays allocated until its blocks are readable or overwritten: {}",
+                      segment_id, cause.message);
+  // No part of the segment becomes free, so none may count as free.
+  log_.set_collected_offset(segment_id, 0);
+  reclaimed_blocks_ -= std::min<uint64_t>(reclaimed_blocks_, log_.get_new_segment_capacity());
 }
 
 }  // namespace pairstore

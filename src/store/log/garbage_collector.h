@@ -10,18 +10,27 @@ namespace pairstore {
 // Returns the writable blocks, plus the part of each segment that holds nothing to move.
 uint64_t estimate_free_blocks(const SegmentLog& log);
 
+struct SegmentExceptions {
+  // Something in them, or about them in the map, was unreadable. They are skipped for a while.
+  absl::btree_set<SegmentId> blocked_ids;
+  // They have rows with more damaged columns than parity, so what is readable should leave them.
+  absl::btree_set<SegmentId> damaged_ids;
+
+  [[nodiscard]] bool needs_relocation(const SegmentArray& array, SegmentId segment_id) const {
+    return !blocked_ids.contains(segment_id) &&
+           (damaged_ids.contains(segment_id) ||
+            array.get_segment_state(segment_id).needs_relocation);
+  }
+};
+
 // One transaction's garbage collection. It works stripe by stripe and counts a partly collected
 // segment as partly free, so its work is proportional to the writes, whatever the segment size.
 class GarbageCollector {
  public:
-  // Segments that cannot be collected are added to damaged_segment_ids, and then skipped.
+  // Segments that cannot be collected stay allocated, and are added to exceptions.blocked_ids.
   GarbageCollector(SegmentLog& log, BlockMapWriter& writer, const SpacePlan& plan,
-                   absl::btree_set<SegmentId>& damaged_segment_ids, const Logger& logger)
-      : log_(log),
-        writer_(writer),
-        plan_(plan),
-        damaged_segment_ids_(damaged_segment_ids),
-        logger_(logger) {}
+                   SegmentExceptions& exceptions, const Logger& logger)
+      : log_(log), writer_(writer), plan_(plan), exceptions_(exceptions), logger_(logger) {}
 
   // Collects the emptiest segments until the plan's target is met. Then collects a bounded part of
   // the segments that need relocation. After a failure the transaction must be rolled back.
@@ -36,7 +45,7 @@ class GarbageCollector {
     uint32_t end_offset;
     uint64_t max_live_blocks;
     uint64_t expected_live_blocks;
-    Task<Result<size_t>> task;
+    Task<Result<BlockMapWriter::Relocation>> task;
   };
 
   [[nodiscard]] std::vector<SegmentId> list_victims(Purpose purpose) const;
@@ -46,13 +55,14 @@ class GarbageCollector {
   [[nodiscard]] bool has_space_for(uint64_t block_count) const;
   Task<> collect_segment(SegmentId segment_id, Purpose purpose);
   Task<> finish_oldest_move();
-  // Returns the count of live blocks.
-  Task<Result<size_t>> move_stripes(SegmentId segment_id, uint32_t offset, uint32_t end_offset);
+  void block_segment(SegmentId segment_id, const Error& cause);
+  Task<Result<BlockMapWriter::Relocation>> move_stripes(SegmentId segment_id, uint32_t offset,
+                                                        uint32_t end_offset);
 
   SegmentLog& log_;
   BlockMapWriter& writer_;
   const SpacePlan& plan_;
-  absl::btree_set<SegmentId>& damaged_segment_ids_;
+  SegmentExceptions& exceptions_;
   const Logger& logger_;
 
   std::deque<Move> moves_;         // Running, in the order of their stripes.

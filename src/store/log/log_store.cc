@@ -1,7 +1,6 @@
 #include "store/log/log_store.h"
 
 #include "base/test_hooks.h"
-#include "store/log/garbage_collector.h"
 #include "store/log/store_verifier.h"
 
 namespace pairstore {
@@ -9,6 +8,7 @@ namespace {
 
 constexpr Duration kWriteRetryDelay = std::chrono::milliseconds(2);
 constexpr Duration kBlockedRetryDelay = std::chrono::seconds(1);
+constexpr Duration kBlockedSegmentRetryDelay = std::chrono::seconds(10);
 // A checkpoint that loses a disk or a shelf starts again well within this time.
 constexpr Duration kMinReportedFailureDuration = std::chrono::seconds(3);
 // Freeing this many blocks takes about as long as writing one.
@@ -32,27 +32,46 @@ uint64_t get_map_cache_size(const PoolLocator& pool) {
 LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape)
     : environment_(std::move(environment)),
       tree_shape_(tree_shape),
-      array_(create_segment_array(environment_)),
+      array_(create_segment_array(connect_environment())),
       log_(*array_),
       slicer_(environment_.runtime),
       pages_(log_, slicer_, get_map_cache_size(environment_.pool)),
       release_condition_(environment_.runtime),
       confirmed_(std::make_shared<Checkpoint>()),
-      reader_(pages_, environment_.pool.get_settings().store.read_cache_size) {}
+      retry_timer_(environment_.runtime.create_timer([this] {
+        segment_exceptions_.blocked_ids.clear();
+        request_background_work();
+      })),
+      monitor_({.environment = environment_,
+                .pages = pages_,
+                .get_map =
+                    [this] {
+                      return std::shared_ptr<const BlockMapState>(confirmed_, &confirmed_->map);
+                    },
+                .on_recovery = [this] { retry_unreadable_data(); }}),
+      reader_(pages_, environment_.pool.get_settings().store.read_cache_size,
+              std::bind_front(&LossMonitor::add_suspect_blocks, &monitor_)) {}
+
+StoreEnvironment& LogStore::connect_environment() {
+  environment_.on_lost_rows = std::bind_front(&LogStore::handle_lost_rows, this);
+  return environment_;
+}
 
 Task<Status> LogStore::open(std::string root) {
   Result<Checkpoint> checkpoint = co_await load_checkpoint(log_, std::move(root));
   if (!checkpoint) co_return forward_error(checkpoint);
   set_confirmed(std::move(*checkpoint));
+  if (!environment_.is_read_only) monitor_.start_tasks(confirmed_->suspects);
   request_background_work();
   co_return Status();
 }
 
 Task<Result<Bytes>> LogStore::read_metadata() { return read_blob(*array_, confirmed_->metadata); }
 
-void LogStore::read_sectors(BlockRange range, SectorMasks /*unneeded_sectors*/,
+void LogStore::read_sectors(BlockRange range, SectorMasks unneeded_sectors,
                             MutableByteSpan destination, Callback<Status> on_complete) {
-  reader_.read_blocks({confirmed_, &confirmed_->map}, range, destination, std::move(on_complete));
+  reader_.read_sectors({confirmed_, &confirmed_->map}, range, std::move(unneeded_sectors),
+                       destination, std::move(on_complete));
 }
 
 Task<Result<std::vector<BlockRange>>> LogStore::find_allocated_ranges(BlockRange range) {
@@ -68,7 +87,8 @@ Task<Result<VolumeDifference>> LogStore::compare_volumes(BlockRange range, Volum
 Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batch) {
   PAIRSTORE_CHECK(!unconfirmed_);
   array_->set_priority(batch.priority);
-  while (true) {
+  // Reattaching an interior page rewrites all pages below it, so it gets a second chance first.
+  for (max_detached_level_ = 0;; max_detached_level_ = UINT32_MAX) {
     Result<std::string> root = co_await try_write_checkpoint(batch);
     if (root) {
       checkpoint_failures_.reset();
@@ -82,6 +102,7 @@ Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batc
         "writes wait until a checkpoint succeeds: {}; see 'pairstore disk list'",
         root.error().message);
     co_await sleep_for(environment_.runtime, kBlockedRetryDelay);
+    segment_exceptions_.blocked_ids.clear();
   }
 }
 
@@ -103,7 +124,8 @@ Task<Result<std::string>> LogStore::try_write_checkpoint(const CheckpointBatch& 
       has_run_out_of_space = false;
       continue;
     }
-    Result<std::string> root = co_await run_transaction(batch, plan);
+    Transaction transaction;
+    Result<std::string> root = co_await run_transaction(batch, plan, std::move(transaction));
     if (root) co_return root;
     has_run_out_of_space = can_reclaim && root.error().code == ErrorCode::kNoSpace;
     if (!has_run_out_of_space && !root.error().is_retryable()) co_return root;
@@ -140,10 +162,10 @@ Task<> LogStore::wait_until_writable() {
 Task<Result<uint64_t>> LogStore::reclaim_space(SpaceDemand demand) {
   record_probe("store.reclaim_transaction");
   const Result<Bytes> metadata = co_await read_metadata();
-  if (!metadata) co_return forward_error(metadata);
-  const CheckpointBatch empty_batch{.metadata = *metadata};
-  Result<std::string> root =
-      co_await run_transaction(empty_batch, plan_reclaim_space(log_, demand));
+  const CheckpointBatch empty_batch{.metadata = metadata ? ByteSpan(*metadata) : ByteSpan()};
+  Transaction transaction{.is_reclaim = true, .keeps_metadata = !metadata};
+  Result<std::string> root = co_await run_transaction(empty_batch, plan_reclaim_space(log_, demand),
+                                                      std::move(transaction));
   if (!root) co_return forward_error(root);
   co_await environment_.commit_root(std::move(*root));
   commit_transaction();
@@ -151,9 +173,19 @@ Task<Result<uint64_t>> LogStore::reclaim_space(SpaceDemand demand) {
   co_return estimate_free_blocks(log_);
 }
 
-Task<Result<std::string>> LogStore::run_transaction(const CheckpointBatch& batch, SpacePlan plan) {
+Task<Result<std::string>> LogStore::run_transaction(const CheckpointBatch& batch, SpacePlan plan,
+                                                    Transaction transaction) {
+  transaction_ = std::move(transaction);
+  for (const SegmentId segment_id : segment_exceptions_.damaged_ids) log_.close_segment(segment_id);
   log_.begin_transaction(plan.width);
+  const UnreadableMapPages known_pages = unreadable_pages_;
   Result<Checkpoint> checkpoint = co_await append_checkpoint(batch, plan);
+  if (checkpoint) {
+    unreadable_pages_.remove_pages(known_pages);
+  } else if (unreadable_pages_ != known_pages &&
+             checkpoint.error().code == ErrorCode::kCorruption) {
+    checkpoint.error().code = ErrorCode::kUnavailable;  // The next attempt detaches the page.
+  }
   const Status flushed = co_await array_->flush();
   if (!flushed) checkpoint = make_error(ErrorCode::kUnavailable, "{}", flushed.error().message);
   if (checkpoint) {
@@ -173,30 +205,49 @@ Task<Result<std::string>> LogStore::run_transaction(const CheckpointBatch& batch
 Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& batch,
                                                        const SpacePlan& plan) {
   const uint64_t capacity_blocks = environment_.pool.get_pool().capacity_bytes / kBlockSize;
-  BlockMapWriter writer(pages_, confirmed_->map,
-                        kFreedBlocksPerBatchBlock * get_max_batch_blocks());
-  GarbageCollector collector(log_, writer, plan, damaged_segment_ids_, environment_.logger);
+  BlockMapWriter writer(
+      pages_, confirmed_->map,
+      {.shape = tree_shape_,
+       .reclaim_budget = kFreedBlocksPerBatchBlock * get_max_batch_blocks(),
+       .max_detached_level = max_detached_level_,
+       .unreadable_pages = unreadable_pages_,
+       .on_unreadable_block = std::bind_front(&LossMonitor::add_transaction_suspect, &monitor_)});
+  GarbageCollector collector(log_, writer, plan, segment_exceptions_, environment_.logger);
+  Status status = co_await writer.detach_unreadable_pages();
+  if (status && !transaction_.is_reclaim) status = co_await merge_readable_data(writer);
+  if (!status) co_return forward_error(status);
   co_await writer.apply_volume_operations(batch.volume_operations);
-  Status status = co_await writer.zero_ranges(batch.zeroed_ranges);
+  status = co_await writer.zero_ranges(batch.zeroed_ranges);
   if (status) status = co_await writer.write_blocks(batch.writes);
   if (status) status = co_await writer.run_sweeps(capacity_blocks);
   if (status) status = co_await collector.collect_garbage();
   if (!status) co_return forward_error(status);
-  co_return co_await writer.finish(tree_shape_);
+  transaction_.changed_chunks = writer.take_changed_chunks();
+  co_return co_await writer.finish();
+}
+
+Task<Status> LogStore::merge_readable_data(BlockMapWriter& writer) {
+  if (std::exchange(should_merge_data_, false)) {
+    const Result<bool> has_merged = co_await writer.merge_readable_data();
+    if (!has_merged) co_return forward_error(has_merged);
+    should_merge_data_ |= *has_merged;
+  }
+  co_return co_await writer.shorten_partial_chains();
 }
 
 Task<Result<Checkpoint>> LogStore::append_checkpoint(const CheckpointBatch& batch,
                                                      const SpacePlan& plan) {
-  free_blob(log_, confirmed_->metadata);
+  if (!transaction_.keeps_metadata) free_blob(log_, confirmed_->metadata);
   free_blob(log_, confirmed_->manifest);
   Result<BlockMapState> map = co_await update_block_map(batch, plan);
   if (!map) co_return forward_error(map);
-  Result<Blob> metadata = co_await append_blob(log_, slicer_, batch.metadata);
+  Result<Blob> metadata = confirmed_->metadata;
+  if (!transaction_.keeps_metadata) metadata = co_await append_blob(log_, slicer_, batch.metadata);
   if (!metadata) co_return forward_error(metadata);
   log_.finish_stripes();
   co_await yield_to_event_loop(environment_.runtime);
 
-  Checkpoint checkpoint{std::move(*map), std::move(*metadata)};
+  Checkpoint checkpoint{std::move(*map), std::move(*metadata), monitor_.get_suspects()};
   const std::string contents = encode_manifest(checkpoint, log_);
   Result<Blob> manifest = co_await append_blob(log_, slicer_, view_as_bytes(contents));
   if (!manifest) co_return forward_error(manifest);
@@ -219,6 +270,8 @@ void LogStore::commit_transaction() {
   PAIRSTORE_CHECK(unconfirmed_);
   const std::weak_ptr<const Checkpoint> previous = confirmed_;
   set_confirmed(*std::exchange(unconfirmed_, std::nullopt));
+  reader_.handle_confirmation(std::exchange(transaction_, {}).changed_chunks);
+  monitor_.handle_confirmation();
   array_->confirm_checkpoint();
   release_task_ = release_checkpoint(previous, log_.commit());
 }
@@ -240,17 +293,37 @@ Task<> LogStore::release_checkpoint(std::weak_ptr<const Checkpoint> previous,
   co_await pages_.finish_transaction();
   for (const SegmentId segment_id : removed_segment_ids) {
     array_->delete_segment(segment_id);
-    damaged_segment_ids_.erase(segment_id);
+    segment_exceptions_.blocked_ids.erase(segment_id);
+    segment_exceptions_.damaged_ids.erase(segment_id);
   }
   release_condition_.notify_all();
 }
 
 void LogStore::request_background_work() {
   const bool needs_relocation = std::ranges::any_of(log_.get_segments(), [&](const auto& segment) {
-    return array_->get_segment_state(segment.first).needs_relocation &&
-           !damaged_segment_ids_.contains(segment.first);
+    const auto& [segment_id, usage] = segment;
+    return segment_exceptions_.needs_relocation(*array_, segment_id) &&
+           !usage.is_held_by_detached_pages();
   });
-  if (needs_relocation || confirmed_->map.has_sweep()) environment_.request_checkpoint();
+  if (needs_relocation || should_merge_data_ || confirmed_->map.has_sweep()) {
+    environment_.request_checkpoint();
+  }
+  if (!segment_exceptions_.blocked_ids.empty() && !retry_timer_->is_pending()) {
+    retry_timer_->start(kBlockedSegmentRetryDelay);
+  }
+}
+
+void LogStore::handle_lost_rows(BlockAddress begin, BlockAddress end) {
+  monitor_.add_suspect_addresses(begin, end);
+  // Cached pages are saved, and the readable blocks of those rows regain their redundancy.
+  segment_exceptions_.damaged_ids.insert(get_segment_id(begin));
+  environment_.request_checkpoint();
+}
+
+void LogStore::retry_unreadable_data() {
+  segment_exceptions_.blocked_ids.clear();
+  should_merge_data_ = true;
+  environment_.request_checkpoint();
 }
 
 Task<> LogStore::release_caches() {
@@ -281,7 +354,7 @@ std::string LogStore::get_checkpoint_obstacle() const {
 }
 
 std::shared_ptr<const LossReport> LogStore::get_loss_report() const {
-  return std::make_shared<LossReport>();
+  return monitor_.get_report();
 }
 
 uint64_t LogStore::get_volume_used_bytes(VolumeId volume_id) const {

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include "runtime/condition.h"
 #include "store/log/block_reader.h"
+#include "store/log/garbage_collector.h"
 #include "store/log/manifest.h"
-#include "store/log/space_policy.h"
 
 namespace pairstore {
 
@@ -48,17 +46,27 @@ class LogStore final : public Store {
     std::string last_message;
   };
 
+  // A transaction that is written, or is being written, and is not confirmed yet.
+  struct Transaction {
+    bool is_reclaim = false;      // It only collects garbage.
+    bool keeps_metadata = false;  // The confirmed metadata is unreadable, and stays where it is.
+    std::vector<ChangedChunks> changed_chunks;
+  };
+
+  StoreEnvironment& connect_environment();
   [[nodiscard]] uint64_t get_max_batch_blocks() const;
   [[nodiscard]] SpaceDemand get_space_demand(const CheckpointBatch& batch) const;
-  // Retries failed disk writes and reclaims space. Fails if space or a tree page is still missing.
+  // Retries failed disk writes and reclaims space. Fails if space or an interior page is missing.
   Task<Result<std::string>> try_write_checkpoint(const CheckpointBatch& batch);
   // Waits for the release of the previous checkpoint, and for enough disks.
   Task<> wait_until_writable();
   // Commits a transaction that only collects garbage. Returns estimate_free_blocks().
   Task<Result<uint64_t>> reclaim_space(SpaceDemand demand);
   // Sets unconfirmed_ and returns its root, or rolls back. A failed disk write is kUnavailable.
-  Task<Result<std::string>> run_transaction(const CheckpointBatch& batch, SpacePlan plan);
+  Task<Result<std::string>> run_transaction(const CheckpointBatch& batch, SpacePlan plan,
+                                            Transaction transaction);
   Task<Result<BlockMapState>> update_block_map(const CheckpointBatch& batch, const SpacePlan& plan);
+  Task<Status> merge_readable_data(BlockMapWriter& writer);
   Task<Result<Checkpoint>> append_checkpoint(const CheckpointBatch& batch, const SpacePlan& plan);
   void record_checkpoint_failure(const Error& error);
   void commit_transaction();
@@ -66,6 +74,9 @@ class LogStore final : public Store {
   Task<> release_checkpoint(std::weak_ptr<const Checkpoint> previous,
                             std::vector<SegmentId> removed_segment_ids);
   void request_background_work();
+  void handle_lost_rows(BlockAddress begin, BlockAddress end);
+  // Makes the next checkpoint try again what earlier ones could not read.
+  void retry_unreadable_data();
 
   StoreEnvironment environment_;
   TreeShape tree_shape_;
@@ -78,7 +89,13 @@ class LogStore final : public Store {
   std::shared_ptr<const Checkpoint> confirmed_;
   std::optional<Checkpoint> unconfirmed_;
   std::optional<CheckpointFailures> checkpoint_failures_;
-  absl::btree_set<SegmentId> damaged_segment_ids_;
+  Transaction transaction_;
+  SegmentExceptions segment_exceptions_;
+  UnreadableMapPages unreadable_pages_;
+  uint32_t max_detached_level_ = 0;
+  bool should_merge_data_ = false;
+  std::unique_ptr<Timer> retry_timer_;  // Pending while a segment is blocked.
+  LossMonitor monitor_;
   BlockReader reader_;
   Task<> release_task_;
 };

@@ -3,11 +3,12 @@
 #include <absl/container/btree_set.h>
 
 #include "protocol/log_store.pb.h"
+#include "store/log/map_encoding.h"
 
 namespace pairstore {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kBlobBytesPerAppend = 64 * kBlockSize;
 
 struct SegmentRecord {
@@ -69,70 +70,6 @@ Result<Blob> decode_blob(const proto::StoreBlob& message) {
   return blob;
 }
 
-void encode_tree_root(TreeRoot root, proto::StoreManifest::Tree& message) {
-  message.set_address(root.pointer.address);
-  message.set_checksum(root.pointer.checksum);
-  message.set_level(root.level);
-}
-
-TreeRoot decode_tree_root(const proto::StoreManifest::Tree& message) {
-  return {{message.address(), message.checksum()}, message.level()};
-}
-
-void encode_family(const VolumeFamily& family, proto::StoreManifest::Family& message) {
-  for (const auto& [layer_id, layer] : family.get_layers()) {
-    proto::StoreManifest::Layer& encoded = *message.add_layers();
-    encoded.set_layer_id(layer_id);
-    encoded.set_parent_id(layer.parent_id);
-    encoded.set_volume_id(layer.volume_id);
-    encoded.set_mapped_blocks(layer.mapped_blocks);
-    encoded.set_entry_count(layer.entry_count);
-    encoded.set_predates_sweep(layer.predates_sweep);
-    for (const BlockInterval& range : layer.zeroed_ranges) {
-      encoded.add_zeroed_range_bounds(range.begin);
-      encoded.add_zeroed_range_bounds(range.end);
-    }
-  }
-  if (const std::optional<Sweep>& sweep = family.get_sweep()) {
-    message.mutable_sweep()->set_next_chunk(sweep->next_chunk);
-    message.mutable_sweep()->set_must_repeat(sweep->must_repeat);
-  }
-}
-
-VolumeFamily decode_family(const proto::StoreManifest::Family& message) {
-  VolumeFamily::LayerMap layers;
-  for (const proto::StoreManifest::Layer& encoded : message.layers()) {
-    Layer& layer = layers[encoded.layer_id()];
-    layer.parent_id = encoded.parent_id();
-    layer.volume_id = encoded.volume_id();
-    layer.mapped_blocks = encoded.mapped_blocks();
-    layer.entry_count = encoded.entry_count();
-    layer.predates_sweep = encoded.predates_sweep();
-    const auto& bounds = encoded.zeroed_range_bounds();
-    for (int index = 0; index + 1 < bounds.size(); index += 2) {
-      layer.zeroed_ranges.push_back({bounds[index], bounds[index + 1]});
-    }
-  }
-  std::optional<Sweep> sweep;
-  if (message.has_sweep()) sweep = {message.sweep().next_chunk(), message.sweep().must_repeat()};
-  return {std::move(layers), sweep};
-}
-
-BlockMapState decode_block_map(const proto::StoreManifest& manifest) {
-  BlockMapState map{decode_tree_root(manifest.ownership_tree()),
-                    decode_tree_root(manifest.location_tree()),
-                    decode_tree_root(manifest.dead_block_tree()), manifest.used_blocks(),
-                    manifest.next_family_id()};
-  for (const proto::StoreManifest::Family& encoded : manifest.families()) {
-    auto family = std::make_shared<const VolumeFamily>(decode_family(encoded));
-    for (const LayerId layer_id : family->get_volume_layers()) {
-      map.family_ids[family->get_layer(layer_id).volume_id] = encoded.family_id();
-    }
-    map.families[encoded.family_id()] = std::move(family);
-  }
-  return map;
-}
-
 Result<proto::StoreRoot> decode_root(const std::string& encoded) {
   proto::StoreRoot root;
   if (encoded.empty()) {
@@ -140,19 +77,20 @@ Result<proto::StoreRoot> decode_root(const std::string& encoded) {
   } else if (!root.ParseFromString(encoded)) {
     return make_error(ErrorCode::kCorruption, "the store root of {} bytes is malformed",
                       encoded.size());
-  } else if (root.format_version() != kFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the store has format version {} and this program reads version {}; run the "
-                      "release that wrote the pool",
-                      root.format_version(), kFormatVersion);
+  } else if (root.format_version() == 0 || root.format_version() > kFormatVersion) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the store has format version {} and this program reads up to version {}; run the "
+        "release that wrote the pool",
+        root.format_version(), kFormatVersion);
   }
   return root;
 }
 
 // Adds the manifest's segments to `segments`.
-Task<Result<Checkpoint>> read_manifest(SegmentArray& array, const proto::StoreBlob& location,
+Task<Result<Checkpoint>> read_manifest(SegmentArray& array, const proto::StoreRoot& root,
                                        SegmentTable& segments) {
-  Result<Blob> blob = decode_blob(location);
+  Result<Blob> blob = decode_blob(root.manifest());
   if (!blob) co_return forward_error(blob);
   const Result<Bytes> contents = co_await read_blob(array, *blob);
   if (!contents) co_return forward_error(contents);
@@ -165,7 +103,9 @@ Task<Result<Checkpoint>> read_manifest(SegmentArray& array, const proto::StoreBl
   if (!status) co_return forward_error(status);
   Result<Blob> metadata = decode_blob(manifest.metadata());
   if (!metadata) co_return forward_error(metadata);
-  Checkpoint checkpoint{decode_block_map(manifest), std::move(*metadata), std::move(*blob)};
+  if (root.format_version() == 1) upgrade_manifest(manifest);
+  Checkpoint checkpoint{decode_block_map(manifest), std::move(*metadata),
+                        decode_suspects(manifest.suspects()), std::move(*blob)};
   co_return checkpoint;
 }
 
@@ -202,16 +142,8 @@ void free_blob(SegmentLog& log, const Blob& blob) {
 
 std::string encode_manifest(const Checkpoint& checkpoint, const SegmentLog& log) {
   proto::StoreManifest manifest;
-  encode_tree_root(checkpoint.map.ownership_root, *manifest.mutable_ownership_tree());
-  encode_tree_root(checkpoint.map.location_root, *manifest.mutable_location_tree());
-  encode_tree_root(checkpoint.map.dead_block_root, *manifest.mutable_dead_block_tree());
-  manifest.set_used_blocks(checkpoint.map.used_blocks);
-  manifest.set_next_family_id(checkpoint.map.next_family_id);
-  for (const auto& [family_id, family] : checkpoint.map.families) {
-    proto::StoreManifest::Family& encoded = *manifest.add_families();
-    encoded.set_family_id(family_id);
-    encode_family(*family, encoded);
-  }
+  encode_block_map(checkpoint.map, manifest);
+  encode_suspects(checkpoint.suspects, *manifest.mutable_suspects());
   for (const auto& [segment_id, usage] : log.get_segments()) {
     append_segment_record(log.get_array(), segment_id, usage, *manifest.mutable_segment_records());
   }
@@ -247,7 +179,7 @@ Task<Result<Checkpoint>> load_checkpoint(SegmentLog& log, std::string root) {
   if (!status) co_return forward_error(status);
 
   Result<Checkpoint> checkpoint;
-  if (!root.empty()) checkpoint = co_await read_manifest(array, decoded->manifest(), segments);
+  if (!root.empty()) checkpoint = co_await read_manifest(array, *decoded, segments);
   if (!checkpoint) co_return checkpoint;
   array.finish_restore();
   log.restore(std::move(segments), decoded->next_segment_id());

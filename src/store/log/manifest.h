@@ -1,7 +1,7 @@
 // Stores and loads everything that is needed to open a checkpoint.
 #pragma once
 
-#include "store/map/block_map.h"
+#include "store/log/loss_monitor.h"
 
 namespace pairstore {
 
@@ -14,6 +14,7 @@ struct Blob {
 struct Checkpoint {
   BlockMapState map;
   Blob metadata;  // CheckpointBatch::metadata.
+  DamageSuspects suspects;
   Blob manifest;  // Holds the other members and the segment table.
 };
 

@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include <map>
+#include <ranges>
 
 namespace pairstore {
 namespace {
@@ -30,9 +31,9 @@ class StoreVerifier {
         segments_(pages.get_log().get_segments()),
         checkpoint_(checkpoint),
         map_(checkpoint.map),
-        owners_(pages, kOwnershipTree, map_.ownership_root),
-        locations_(pages, kLocationTree, map_.location_root),
-        dead_blocks_(pages, kDeadBlockTree, map_.dead_block_root) {}
+        owners_(pages, kOwnershipTree, map_.ownership_tree),
+        locations_(pages, kLocationTree, map_.location_tree),
+        dead_blocks_(pages, kDeadBlockTree, map_.dead_block_tree) {}
 
   Task<std::vector<std::string>> find_defects() {
     // First, because the reads of the other steps repair what they can.
@@ -50,9 +51,10 @@ class StoreVerifier {
   }
 
  private:
-  struct LayerCounts {
-    uint64_t entry_count = 0;
-    uint64_t mapped_blocks = 0;
+  struct FamilyCounts {
+    uint64_t used_blocks = 0;
+    std::map<LayerId, uint64_t> entry_counts;
+    std::map<size_t, int64_t> mapped_block_steps;  // See ChunkOwnership::CountStep.
   };
 
   void add_defect(std::string defect) {
@@ -79,22 +81,46 @@ class StoreVerifier {
       for (EntrySpan entries = *scanned; !entries.empty();)
         count_chunk(consume_chunk_entries(entries));
     }
-    compare_counts("used blocks", map_.used_blocks, owned_keys_.count);
-    for (const auto& [family_id, family] : map_.families) {
-      for (const auto& [layer_id, layer] : family->get_layers()) {
-        const LayerCounts& counts = layer_counts_[{family_id, layer_id}];
-        compare_counts(fmt::format("entries of layer {} in family {}", layer_id, family_id),
-                       layer.entry_count, counts.entry_count);
-        if (layer.volume_id == 0) continue;
-        compare_counts(fmt::format("blocks of volume {}", layer.volume_id), layer.mapped_blocks,
-                       counts.mapped_blocks);
-      }
+    if (std::ranges::none_of(std::views::values(map_.purges), &FamilyPurge::counts_blocks)) {
+      compare_counts("used blocks", map_.used_blocks, owned_keys_.count);
     }
+    for (const TreeKey key : map_.partial_blocks.retained_keys) {
+      if (!is_purged(key)) owned_keys_.add_entry({key});
+    }
+    for (const auto& [family_id, family] : map_.families) verify_family(family_id, *family);
     co_return Status();
+  }
+
+  void verify_family(FamilyId family_id, const VolumeFamily& family) {
+    FamilyCounts& counts = family_counts_[family_id];
+    for (const auto& [layer_id, layer] : family.get_layers()) {
+      compare_counts(fmt::format("entries of layer {} in family {}", layer_id, family_id),
+                     layer.entry_count, counts.entry_counts[layer_id]);
+    }
+    compare_counts(fmt::format("used blocks of family {}", family_id),
+                   family.get_used_blocks().value_or(counts.used_blocks), counts.used_blocks);
+    if (family.needs_recount()) return;
+    int64_t mapped_blocks = 0;
+    for (size_t index = 0; index < family.get_volume_layers().size(); ++index) {
+      const Layer& layer = family.get_layer(family.get_volume_layers()[index]);
+      mapped_blocks += counts.mapped_block_steps[index];
+      compare_counts(fmt::format("blocks of volume {}", layer.volume_id), layer.mapped_blocks,
+                     mapped_blocks);
+    }
+  }
+
+  // The entries of a deleted family remain during its purge, and in detached subtrees.
+  [[nodiscard]] bool is_purged(TreeKey key) const {
+    const FamilyId family_id = get_key_chunk(key).family_id;
+    const KeyRange keys{key, key.get_successor()};
+    return !map_.families.contains(family_id) &&
+           (map_.purges.contains(family_id) || map_.ownership_tree.find_detach_serial(keys) != 0 ||
+            map_.location_tree.find_detach_serial(keys) != 0);
   }
 
   void count_chunk(EntrySpan entries) {
     const ChunkId chunk = get_key_chunk(entries.front().key);
+    if (is_purged(entries.front().key)) return;
     const auto found = map_.families.find(chunk.family_id);
     if (found == map_.families.end() || !std::ranges::all_of(entries, [&](const TreeEntry& entry) {
           return found->second->get_layers().contains(get_ownership_layer_id(entry.key));
@@ -106,19 +132,20 @@ class StoreVerifier {
     const VolumeFamily& family = *found->second;
     ChunkOwnership ownership(family, entries);
     const OwnedBlocksList versions = ownership.get_all_versions();
+    FamilyCounts& counts = family_counts_[chunk.family_id];
+    counts.used_blocks += count_data_blocks(versions);
     for (const OwnedBlocks& blocks : versions) {
-      ++layer_counts_[{chunk.family_id, blocks.layer_id}].entry_count;
+      ++counts.entry_counts[blocks.layer_id];
       if (blocks.slot == kHoleSlot) continue;
       for_each_bit(blocks.mask, [&](uint32_t bit_index) {
         owned_keys_.add_entry({chunk.get_location_key(blocks.slot, bit_index)});
       });
     }
-    for (const LayerId layer_id : family.get_volume_layers()) {
-      layer_counts_[{chunk.family_id, layer_id}].mapped_blocks +=
-          count_data_blocks(ownership.get_visible_data(layer_id));
-    }
+    std::vector<ChunkOwnership::CountStep> steps;
+    ownership.append_count_steps(1, steps);
+    for (const auto& step : steps) counts.mapped_block_steps[step.volume_index] += step.block_count;
     ownership.update(kNoLayer, 0, 0);
-    if (!family.get_sweep() &&
+    if (!family.get_sweep() && !family.needs_recount() &&
         count_data_blocks(ownership.get_all_versions()) != count_data_blocks(versions)) {
       add_defect(fmt::format("chunk {} of family {} has blocks that no volume reads",
                              chunk.chunk_index, chunk.family_id));
@@ -130,8 +157,14 @@ class StoreVerifier {
     for (KeyRange range; range.begin < range.end;) {
       Result<EntryVector> entries = co_await scan_next(locations_, range);
       if (!entries) co_return forward_error(entries);
+      std::erase_if(*entries, [this](const TreeEntry& entry) { return is_purged(entry.key); });
       for (const TreeEntry& entry : *entries) located_keys.add_entry({entry.key});
       co_await verify_data(*entries);
+    }
+    for (const auto& [key, block] : map_.partial_blocks.blocks) {
+      if (block.lost_sectors != 0 && !map_.partial_blocks.retained_keys.contains(key)) {
+        add_lost_block(key);
+      }
     }
     if (located_keys != owned_keys_) {
       add_defect(fmt::format("the {} location entries differ from the {} owned blocks",
@@ -154,11 +187,14 @@ class StoreVerifier {
       co_await verify_data(entries.subspan(entries.size() / 2));
       co_return;
     }
-    const TreeKey key = entries.front().key;
+    add_lost_block(entries.front().key);
+  }
+
+  void add_lost_block(TreeKey key) {
     const auto volume = std::ranges::find_if(map_.family_ids, [&](const auto& entry) {
       return entry.second == get_key_chunk(key).family_id;
     });
-    if (volume == map_.family_ids.end()) co_return;  // Deleted, and not swept yet.
+    if (volume == map_.family_ids.end()) return;  // Deleted, and not swept yet.
     add_defect(fmt::format("the block at offset {} of volume ID {}, or of a copy of it, is lost",
                            get_location_block_index(key) * kBlockSize, volume->first));
   }
@@ -173,7 +209,7 @@ class StoreVerifier {
       add_reference({.value = address});
       if (&tree != &locations_) return;
       for (const TreeEntry& entry : page.get_entries()) {
-        if (!entry.is_tombstone() && entry.get_pointer() != kUnreadableBlock) add_reference(entry);
+        if (!entry.is_tombstone() && entry.get_pointer() != kDestroyedBlock) add_reference(entry);
       }
     };
     co_return co_await tree.visit_pages(visitor);
@@ -226,7 +262,7 @@ class StoreVerifier {
   const BufferedTree locations_;
   const BufferedTree dead_blocks_;
   SetDigest owned_keys_;
-  std::map<std::pair<FamilyId, LayerId>, LayerCounts> layer_counts_;
+  std::map<FamilyId, FamilyCounts> family_counts_;
   std::map<SegmentId, SetDigest> references_;
   std::vector<std::string> defects_;
 };

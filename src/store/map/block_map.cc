@@ -1,101 +1,108 @@
 #include "store/map/block_map.h"
 
-#include "store/tree/await_all.h"
-
 namespace pairstore {
 namespace {
 
 constexpr size_t kEntriesPerScan = 256;
 constexpr size_t kEntriesPerDifference = 2048;
-constexpr Duration kEntryScanCost(100);
-
-// Calls visitor(chunk, data blocks in range) for each chunk of the ownership entries.
-template <typename Visitor>
-void visit_visible_data(const VolumeFamily& family, EntrySpan entries, BlockRange range,
-                        Visitor visitor) {
-  const LayerId layer_id = family.get_volume_layer_id(range.volume_id);
-  while (!entries.empty()) {
-    const ChunkId chunk = get_key_chunk(entries.front().key);
-    ChunkOwnership ownership(family, consume_chunk_entries(entries));
-    ownership.add_deferred_holes(chunk.chunk_index);
-    OwnedBlocksList visible = ownership.get_visible_data(layer_id);
-    const BlockMask range_mask = get_interval_mask(get_block_interval(range), chunk.chunk_index);
-    for (OwnedBlocks& blocks : visible) blocks.mask &= range_mask;
-    visitor(chunk, visible);
-  }
-}
-
-// Stores the pointer of each of the blocks at its index minus first_block. Returns their count.
-Task<Result<int>> load_pointers(const BufferedTree& locations, ChunkId chunk, OwnedBlocks blocks,
-                                uint64_t first_block, std::span<BlockPointer> pointers) {
-  const KeyRange keys{chunk.get_location_key(blocks.slot, std::countr_zero(blocks.mask)),
-                      chunk.get_location_key(blocks.slot, std::bit_width(blocks.mask))};
-  const auto scanned = co_await locations.scan(keys);
-  if (!scanned) co_return forward_error(scanned);
-  BlockMask missing = blocks.mask;
-  for (const TreeEntry& entry : *scanned) {
-    const uint64_t block_index = get_location_block_index(entry.key);
-    if ((missing & get_block_bit(block_index)) == 0) continue;
-    missing &= ~get_block_bit(block_index);
-    pointers[block_index - first_block] = entry.get_pointer();
-  }
-  if (missing != 0) {
-    co_return make_error(ErrorCode::kCorruption,
-                         "blocks {:#x} of chunk {} in family {} have no location entry", missing,
-                         chunk.chunk_index, chunk.family_id);
-  }
-  co_return std::popcount(blocks.mask);
-}
-
-void append_mask_ranges(VolumeId volume_id, uint64_t chunk_index, BlockMask mask,
-                        std::vector<BlockRange>& ranges) {
-  while (mask != 0) {
-    const int first_bit = std::countr_zero(mask);
-    const BlockRange run{volume_id, (chunk_index * kBlocksPerChunk) + first_bit,
-                         static_cast<uint64_t>(std::countr_one(mask >> first_bit))};
-    mask &= ~get_interval_mask(get_block_interval(run), chunk_index);
-    if (!ranges.empty() && get_block_interval(ranges.back()).end == run.first_block) {
-      ranges.back().block_count += run.block_count;
-    } else {
-      ranges.push_back(run);
-    }
-  }
-}
+constexpr Duration kEntryScanCost(30);
 
 struct VisibleChunks {
   FamilyId family_id = 0;
   absl::btree_map<uint64_t, OwnedBlocksList> blocks;  // By chunk index.
+  IntervalSet unknown_blocks;                         // Their ownership entries are unreadable.
   uint64_t end_block = 0;                             // Of the part that was scanned.
 };
 
+void add_mask(uint64_t chunk_index, BlockMask mask, IntervalSet& blocks) {
+  for_each_run(chunk_index, mask,
+               [&](BlockInterval run) { blocks.add_interval(run.begin, run.end); });
+}
+
+// Appends the parts of `blocks` that are before end_block, and joins adjacent ranges.
+void append_ranges(VolumeId volume_id, const IntervalSet& blocks, uint64_t end_block,
+                   std::vector<BlockRange>& ranges) {
+  for (const auto& [begin, end] : blocks.get_intervals()) {
+    if (begin >= end_block) break;
+    const uint64_t block_count = std::min(end, end_block) - begin;
+    if (!ranges.empty() && get_block_interval(ranges.back()).end == begin) {
+      ranges.back().block_count += block_count;
+    } else {
+      ranges.push_back({volume_id, begin, block_count});
+    }
+  }
+}
+
+// Returns the blocks in the gaps that are unknown to the layer if their chunk has no entries.
+IntervalSet find_gap_blocks(const VolumeFamily& family, FamilyId family_id, LayerId layer_id,
+                            std::span<const ScanGap> gaps) {
+  const LayerPosition& reader = family.get_position(layer_id);
+  IntervalSet all_blocks;
+  for (const ScanGap& gap : gaps) {
+    if (reader.root_birth >= gap.serial) continue;
+    const BlockInterval interval = get_key_range_blocks(family_id, gap.range);
+    IntervalSet blocks;
+    blocks.add_interval(interval.begin, interval.end);
+    for (const LayerId zeroing_id : family.get_zeroing_layers()) {
+      const LayerPosition& position = family.get_position(zeroing_id);
+      if (position.birth < gap.serial || !position.readers.contains(reader.readers.begin)) continue;
+      for (const BlockInterval& zeroed : family.get_layer(zeroing_id).zeroed_ranges) {
+        blocks.remove_interval(zeroed.begin, zeroed.end);
+      }
+    }
+    all_blocks.add_set(blocks);
+  }
+  return all_blocks;
+}
+
 // Returns the data blocks of a prefix of range that has about entry_limit ownership entries.
-Task<Result<VisibleChunks>> scan_visible_chunks(PageStore& pages, const BlockMapState& state,
-                                                BlockRange range, size_t entry_limit) {
-  VisibleChunks chunks{.end_block = get_block_interval(range).end};
+Task<VisibleChunks> scan_visible_chunks(PageStore& pages, const BlockMapState& state,
+                                        BlockRange range, size_t entry_limit) {
+  const BlockInterval interval = get_block_interval(range);
+  VisibleChunks chunks{.end_block = interval.end};
   const auto found = state.family_ids.find(range.volume_id);
   if (found == state.family_ids.end()) co_return chunks;
   chunks.family_id = found->second;
 
-  const BufferedTree owners(pages, kOwnershipTree, state.ownership_root);
-  const KeyRange keys = get_chunk_key_range(chunks.family_id, get_block_interval(range));
-  const auto scanned = co_await owners.scan(keys, entry_limit);
-  if (!scanned) co_return forward_error(scanned);
-  if (scanned->size() >= entry_limit) {
-    const uint64_t end_chunk = get_key_chunk(scanned->back().key).chunk_index + 1;
+  const BufferedTree owners(pages, kOwnershipTree, state.ownership_tree);
+  const BufferedTree::PartialScan scanned =
+      co_await owners.scan_readable(get_chunk_key_range(chunks.family_id, interval), entry_limit);
+  if (scanned.entries.size() >= entry_limit) {
+    const uint64_t end_chunk = get_key_chunk(scanned.entries.back().key).chunk_index + 1;
     chunks.end_block = std::min(chunks.end_block, end_chunk * kBlocksPerChunk);
   }
-  co_await pages.get_slicer().reserve_time(kEntryScanCost * scanned->size());
-  visit_visible_data(*state.families.at(chunks.family_id), *scanned, range,
-                     [&chunks](ChunkId chunk, const OwnedBlocksList& visible) {
-                       chunks.blocks[chunk.chunk_index] = visible;
-                     });
+  co_await pages.get_slicer().reserve_time(kEntryScanCost * scanned.entries.size());
+
+  const VolumeFamily& family = *state.families.at(chunks.family_id);
+  const LayerId layer_id = family.get_volume_layer_id(range.volume_id);
+  IntervalSet& unknown = chunks.unknown_blocks;
+  unknown = find_gap_blocks(family, chunks.family_id, layer_id, scanned.gaps);
+  for (EntrySpan entries = scanned.entries; !entries.empty();) {
+    const ChunkId chunk = get_key_chunk(entries.front().key);
+    ChunkOwnership ownership(family, consume_chunk_entries(entries),
+                             find_min_birth(scanned.gaps, chunk));
+    ownership.add_deferred_holes(chunk.chunk_index);
+    ChunkView view = ownership.get_view(layer_id);
+    const BlockMask range_mask = get_interval_mask(interval, chunk.chunk_index);
+    for (OwnedBlocks& blocks : view.data) blocks.mask &= range_mask;
+    chunks.blocks[chunk.chunk_index] = std::move(view.data);
+    unknown.remove_interval(chunk.chunk_index * kBlocksPerChunk,
+                            (chunk.chunk_index + 1) * kBlocksPerChunk);
+    add_mask(chunk.chunk_index, view.unknown_mask, unknown);
+  }
+  unknown.remove_interval(0, interval.begin);
+  unknown.remove_interval(chunks.end_block, UINT64_MAX);
   co_return chunks;
 }
 
-BlockMask merge_masks(const OwnedBlocksList& list) {
-  BlockMask mask = 0;
-  for (const OwnedBlocks& blocks : list) mask |= blocks.mask;
-  return mask;
+// Returns the blocks of `version` that have no readable location entry.
+Task<BlockMask> find_unlocated_blocks(const BufferedTree& locations, ChunkId chunk,
+                                      OwnedBlocks version) {
+  const KeyRange keys{chunk.get_location_key(version.slot, 0),
+                      chunk.get_location_key(version.slot, kBlocksPerChunk)};
+  const BufferedTree::PartialScan scanned = co_await locations.scan_readable(keys);
+  for (const TreeEntry& entry : scanned.entries) version.mask &= ~get_block_bit(entry.key.index);
+  co_return version.mask;
 }
 
 }  // namespace
@@ -108,80 +115,81 @@ uint64_t BlockMapState::get_mapped_blocks(VolumeId volume_id) const {
 }
 
 bool BlockMapState::has_sweep() const {
-  return std::ranges::any_of(
-      families, [](const auto& entry) { return entry.second->get_sweep().has_value(); });
+  return !purges.empty() || std::ranges::any_of(families, [](const auto& entry) {
+    return entry.second->get_sweep().has_value();
+  });
 }
 
-Task<Result<std::vector<BlockPointer>>> find_block_pointers(PageStore& pages,
-                                                            const BlockMapState& state,
-                                                            BlockRange range) {
-  std::vector<BlockPointer> pointers(range.block_count);
-  const auto found = state.family_ids.find(range.volume_id);
-  if (found == state.family_ids.end()) co_return pointers;
-  const FamilyId family_id = found->second;
-
-  const BufferedTree owners(pages, kOwnershipTree, state.ownership_root);
-  const auto scanned =
-      co_await owners.scan(get_chunk_key_range(family_id, get_block_interval(range)));
-  if (!scanned) co_return forward_error(scanned);
-
-  const BufferedTree locations(pages, kLocationTree, state.location_root);
-  std::vector<Task<Result<int>>> tasks;
-  visit_visible_data(
-      *state.families.at(family_id), *scanned, range,
-      [&](ChunkId chunk, const OwnedBlocksList& visible) {
-        for (const OwnedBlocks& blocks : visible) {
-          if (blocks.mask == 0) continue;
-          tasks.push_back(load_pointers(locations, chunk, blocks, range.first_block, pointers));
-        }
-      });
-  const auto counts = co_await await_all(std::move(tasks));
-  if (!counts) co_return forward_error(counts);
-  co_return pointers;
+uint32_t find_min_birth(std::span<const ScanGap> gaps, ChunkId chunk) {
+  uint32_t min_birth = 0;
+  for (const ScanGap& gap : gaps) {
+    if (gap.range.overlaps(chunk.get_key_range())) min_birth = std::max(min_birth, gap.serial);
+  }
+  return min_birth;
 }
 
-Task<Result<std::vector<BlockRange>>> find_mapped_ranges(PageStore& pages,
-                                                         const BlockMapState& state,
-                                                         BlockRange range) {
+Task<std::vector<BlockRange>> find_mapped_ranges(PageStore& pages, const BlockMapState& state,
+                                                 BlockRange range) {
   std::vector<BlockRange> ranges;
   while (range.block_count > 0) {
-    const auto chunks = co_await scan_visible_chunks(pages, state, range, kEntriesPerScan);
-    if (!chunks) co_return forward_error(chunks);
-    for (const auto& [chunk_index, blocks] : chunks->blocks) {
-      append_mask_ranges(range.volume_id, chunk_index, merge_masks(blocks), ranges);
+    VisibleChunks chunks = co_await scan_visible_chunks(pages, state, range, kEntriesPerScan);
+    IntervalSet mapped = std::move(chunks.unknown_blocks);
+    for (const auto& [chunk_index, blocks] : chunks.blocks) {
+      add_mask(chunk_index, merge_masks(blocks), mapped);
     }
-    range.block_count -= chunks->end_block - range.first_block;
-    range.first_block = chunks->end_block;
+    append_ranges(range.volume_id, mapped, chunks.end_block, ranges);
+    range.block_count -= chunks.end_block - range.first_block;
+    range.first_block = chunks.end_block;
   }
   co_return ranges;
 }
 
-Task<Result<VolumeDifference>> find_difference(PageStore& pages, const BlockMapState& state,
-                                               BlockRange range, VolumeId base_id) {
-  auto volume = co_await scan_visible_chunks(pages, state, range, kEntriesPerDifference);
-  if (!volume) co_return forward_error(volume);
-  const BlockRange base_range{base_id, range.first_block, volume->end_block - range.first_block};
-  auto base = co_await scan_visible_chunks(pages, state, base_range, kEntriesPerDifference);
-  if (!base) co_return forward_error(base);
-  for (const auto& [chunk_index, blocks] : base->blocks) volume->blocks.try_emplace(chunk_index);
+Task<VolumeDifference> find_difference(PageStore& pages, const BlockMapState& state,
+                                       BlockRange range, VolumeId base_id) {
+  VisibleChunks volume = co_await scan_visible_chunks(pages, state, range, kEntriesPerDifference);
+  const BlockRange base_range{base_id, range.first_block, volume.end_block - range.first_block};
+  VisibleChunks base =
+      co_await scan_visible_chunks(pages, state, base_range, kEntriesPerDifference);
+  for (const auto& [chunk_index, blocks] : base.blocks) volume.blocks.try_emplace(chunk_index);
 
-  VolumeDifference difference{.end_block = base->end_block};
-  for (const auto& [chunk_index, blocks] : volume->blocks) {
-    if (chunk_index * kBlocksPerChunk >= difference.end_block) break;
-    const OwnedBlocksList& base_blocks = base->blocks[chunk_index];
+  IntervalSet written = std::move(volume.unknown_blocks);
+  IntervalSet zeroed = std::move(base.unknown_blocks);
+  for (const auto& [chunk_index, blocks] : volume.blocks) {
+    const OwnedBlocksList& base_blocks = base.blocks[chunk_index];
     // Within a family, a block's slot identifies its version.
     BlockMask shared_mask = 0;
     for (const OwnedBlocks& version : blocks) {
       shared_mask |= version.mask & get_slot_mask(base_blocks, version.slot);
     }
-    if (volume->family_id != base->family_id) shared_mask = 0;
+    if (volume.family_id != base.family_id) shared_mask = 0;
     const BlockMask data_mask = merge_masks(blocks);
-    append_mask_ranges(range.volume_id, chunk_index, data_mask & ~shared_mask,
-                       difference.written_ranges);
-    append_mask_ranges(range.volume_id, chunk_index, merge_masks(base_blocks) & ~data_mask,
-                       difference.zeroed_ranges);
+    add_mask(chunk_index, data_mask & ~shared_mask, written);
+    add_mask(chunk_index, merge_masks(base_blocks) & ~data_mask, zeroed);
   }
+  for (const auto& [begin, end] : written.get_intervals()) zeroed.remove_interval(begin, end);
+  VolumeDifference difference{.end_block = base.end_block};
+  append_ranges(range.volume_id, written, base.end_block, difference.written_ranges);
+  append_ranges(range.volume_id, zeroed, base.end_block, difference.zeroed_ranges);
   co_return difference;
+}
+
+Task<uint64_t> find_unmapped_blocks(PageStore& pages, const BlockMapState& state, BlockRange range,
+                                    IntervalSet& blocks) {
+  const VisibleChunks chunks = co_await scan_visible_chunks(pages, state, range, kEntriesPerScan);
+  blocks.add_set(chunks.unknown_blocks);
+  const BufferedTree locations(pages, kLocationTree, state.location_tree);
+  std::vector<std::pair<uint64_t, Task<BlockMask>>> lookups;
+  for (const auto& [chunk_index, versions] : chunks.blocks) {
+    for (const OwnedBlocks& version : versions) {
+      lookups.emplace_back(
+          chunk_index, find_unlocated_blocks(locations, {chunks.family_id, chunk_index}, version));
+    }
+  }
+  for (auto& lookup : lookups) {
+    const BlockMask mask = co_await lookup.second;
+    add_mask(lookup.first, mask, blocks);
+  }
+  co_return chunks.end_block;
 }
 
 }  // namespace pairstore

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "store/map/chunk_ownership.h"
+#include "store/interval_set.h"
+#include "store/map/partial_blocks.h"
 #include "store/tree/buffered_tree.h"
 
 namespace pairstore {
@@ -15,38 +16,58 @@ inline constexpr TreeOptions kLocationTree{BlockKind::kLocationPage, MergeRule::
 inline constexpr TreeOptions kDeadBlockTree{BlockKind::kDeadBlockPage, MergeRule::kBitwiseOr,
                                             CachePriority::kLow};
 
-// The location of a block whose contents are lost. No segment has this address.
-inline constexpr BlockPointer kUnreadableBlock{.address = 1};
+// No segment has the addresses of these pointers. Only the first one is ever stored.
+inline constexpr BlockPointer kDestroyedBlock{.address = 1};  // No copy of the contents exists.
+inline constexpr BlockPointer kUnmappedBlock{.address = 2};   // A map page is unreadable.
+inline constexpr BlockPointer kPartialBlock{.address = 3};    // See find_block_parts().
+
+constexpr bool is_stored_block(BlockPointer pointer) {
+  return get_segment_id(pointer.address) != 0;
+}
+
+// The removal of the entries of a family that has no volume left, and whose ownership entries are
+// not all readable. It goes by the keys alone, where a sweep would need those entries.
+struct FamilyPurge {
+  uint64_t next_chunk = 0;
+  bool counts_blocks = false;  // BlockMapState::used_blocks still includes the family's.
+};
 
 // The part of the block map that is in memory and in the manifest. A copy is a consistent view.
 struct BlockMapState {
-  TreeRoot ownership_root;
-  TreeRoot location_root;
-  TreeRoot dead_block_root;
+  TreeState ownership_tree;
+  TreeState location_tree;
+  TreeState dead_block_tree;
   uint64_t used_blocks = 0;  // The data blocks in the ownership tree.
   FamilyId next_family_id = 1;
   // A writer copies a family before its first change.
   absl::btree_map<FamilyId, std::shared_ptr<const VolumeFamily>> families;
   absl::btree_map<VolumeId, FamilyId> family_ids;  // Lacks the volumes that were never written.
+  absl::btree_map<FamilyId, FamilyPurge> purges;   // Of families that are not in `families`.
+  PartialBlockTable partial_blocks;
+  Slot slot_limit = 0;           // Above every slot that was ever allocated.
+  Slot detached_slot_limit = 0;  // Above every slot in the detached ownership subtrees.
 
   [[nodiscard]] uint64_t get_mapped_blocks(VolumeId volume_id) const;
   [[nodiscard]] bool has_sweep() const;
 };
 
-// In these functions, state must stay valid and unchanged until the task ends.
+// Returns the min_birth for a ChunkOwnership of the chunk, after a scan of the ownership tree.
+uint32_t find_min_birth(std::span<const ScanGap> gaps, ChunkId chunk);
 
-// Returns a pointer for each block of range. The address of a hole is 0.
-Task<Result<std::vector<BlockPointer>>> find_block_pointers(PageStore& pages,
-                                                            const BlockMapState& state,
-                                                            BlockRange range);
+// In the following functions, state must stay valid and unchanged until the task ends. They treat
+// a block whose ownership entries are unreadable as data that is not shared.
 
 // Returns the maximal runs of blocks in range that are not holes, in ascending order.
-Task<Result<std::vector<BlockRange>>> find_mapped_ranges(PageStore& pages,
-                                                         const BlockMapState& state,
-                                                         BlockRange range);
+Task<std::vector<BlockRange>> find_mapped_ranges(PageStore& pages, const BlockMapState& state,
+                                                 BlockRange range);
 
 // See Store::compare_volumes().
-Task<Result<VolumeDifference>> find_difference(PageStore& pages, const BlockMapState& state,
-                                               BlockRange range, VolumeId base_id);
+Task<VolumeDifference> find_difference(PageStore& pages, const BlockMapState& state,
+                                       BlockRange range, VolumeId base_id);
+
+// Adds the blocks of a prefix of range that an unreadable map page makes unreadable to `blocks`.
+// Returns the end of that prefix.
+Task<uint64_t> find_unmapped_blocks(PageStore& pages, const BlockMapState& state, BlockRange range,
+                                    IntervalSet& blocks);
 
 }  // namespace pairstore

@@ -15,17 +15,18 @@ constexpr uint64_t kMinDeferredBlocks = 256;
 // Sweeps ignore the budget beyond this count, so that a family never runs out of layer IDs.
 constexpr size_t kMaxUnsweptLayerCount = 40'000;
 
-constexpr Duration kLayerUpdateCost(200);
-constexpr Duration kChunkLookupCost(250);
-constexpr Duration kChunkUpdateCost(100);  // For each ownership entry.
-constexpr Duration kTreeUpdateCost(50);
+// Each manifest stores the table of partial blocks.
+constexpr size_t kMaxPartialBlockCount = 131'072;
+// Where ownership entries are unreadable, zeroing needs an entry for each chunk or a new layer.
+constexpr uint64_t kMaxExplicitHoleChunks = 4096;
+// In a family with more layers, an overwrite first tries the entries of the volume's own layer.
+constexpr size_t kMaxScannedLayerCount = 32;
 
-BlockMask find_mask(const OwnedBlocksList& list, const OwnedBlocks& key) {
-  const auto* found = std::ranges::find_if(list, [&](const OwnedBlocks& blocks) {
-    return blocks.layer_id == key.layer_id && blocks.slot == key.slot;
-  });
-  return found == list.end() ? 0 : found->mask;
-}
+constexpr Duration kLayerUpdateCost(100);
+constexpr Duration kChunkLookupCost(250);
+constexpr Duration kOwnerScanCost(5);  // For each ownership entry.
+constexpr Duration kTreeUpdateCost(50);
+constexpr Duration kMaxUnchargedCost = std::chrono::microseconds(25);
 
 // Splits writes into the maximal runs that have equal keys and at most max_size elements.
 template <typename KeyFunction>
@@ -46,16 +47,24 @@ std::vector<std::span<const BlockWrite>> split_writes(std::span<const BlockWrite
 
 uint64_t get_chunk_index(const BlockWrite& write) { return write.block_index / kBlocksPerChunk; }
 
+OwnedBlocks decode_owned_blocks(const TreeEntry& entry) {
+  return {get_ownership_layer_id(entry.key), get_ownership_slot(entry.key), entry.value};
+}
+
 }  // namespace
 
-BlockMapWriter::BlockMapWriter(PageStore& pages, BlockMapState state, uint64_t reclaim_budget)
+BlockMapWriter::BlockMapWriter(PageStore& pages, BlockMapState state, Options options)
     : log_(pages.get_log()),
       slicer_(pages.get_slicer()),
       state_(std::move(state)),
-      owners_(pages, kOwnershipTree, state_.ownership_root),
-      locations_(pages, kLocationTree, state_.location_root),
-      dead_blocks_(pages, kDeadBlockTree, state_.dead_block_root),
-      reclaim_budget_(static_cast<int64_t>(reclaim_budget)) {
+      options_(std::move(options)),
+      owners_(pages, kOwnershipTree, state_.ownership_tree),
+      locations_(pages, kLocationTree, state_.location_tree),
+      dead_blocks_(pages, kDeadBlockTree, state_.dead_block_tree),
+      reclaim_budget_(static_cast<int64_t>(options_.reclaim_budget)) {
+  owners_.track_unreadable_pages(options_.unreadable_pages.ownership_pages);
+  locations_.track_unreadable_pages(options_.unreadable_pages.location_pages);
+  dead_blocks_.track_unreadable_pages(options_.unreadable_pages.dead_block_pages);
   locations_.set_replacement_handler([this](const TreeEntry& replaced) {
     const BlockAddress address = replaced.get_pointer().address;
     if (!log_.free_block(address)) return;
@@ -69,13 +78,24 @@ VolumeFamily& BlockMapWriter::get_mutable_family(FamilyId family_id) {
     family = std::make_shared<VolumeFamily>(*state_.families.at(family_id));
     state_.families[family_id] = family;
   }
+  family->set_birth(owners_.get_state().detach_count);
   return *family;
 }
 
 FamilyId BlockMapWriter::get_or_create_family(VolumeId volume_id) {
   const auto [entry, is_new] = state_.family_ids.try_emplace(volume_id, state_.next_family_id);
-  if (is_new) state_.families[state_.next_family_id++] = std::make_shared<VolumeFamily>(volume_id);
+  if (is_new) {
+    state_.families[state_.next_family_id++] =
+        std::make_shared<VolumeFamily>(volume_id, owners_.get_state().detach_count);
+  }
   return entry->second;
+}
+
+Task<Result<EntryVector>> BlockMapWriter::scan_owners(KeyRange keys, size_t entry_limit) {
+  BufferedTree::PartialScan scanned =
+      co_await owners_.scan_readable(keys, entry_limit, BufferedTree::ScanDepth::kAttachedPages);
+  if (!scanned.status) co_return forward_error(scanned.status);
+  co_return std::move(scanned.entries);
 }
 
 Task<> BlockMapWriter::apply_volume_operations(std::span<const VolumeOperation> operations) {
@@ -86,6 +106,7 @@ Task<> BlockMapWriter::apply_volume_operations(std::span<const VolumeOperation> 
 }
 
 void BlockMapWriter::apply_volume_operation(VolumeOperation operation) {
+  changed_chunks_.push_back({operation.target_id});
   if (const auto target = state_.family_ids.extract(operation.target_id)) {
     record_probe("store.volume_deleted");
     VolumeFamily& family = get_mutable_family(target.mapped());
@@ -106,12 +127,17 @@ Task<Status> BlockMapWriter::zero_ranges(std::span<const BlockRange> ranges) {
   absl::btree_map<VolumeId, std::vector<BlockInterval>> deferred_ranges;
   for (const BlockRange& range : ranges) {
     if (!state_.family_ids.contains(range.volume_id)) continue;
-    const Result<BlockInterval> rest = co_await zero_within_budget(range);
+    const KeyRange keys =
+        get_chunk_key_range(state_.family_ids.at(range.volume_id), get_block_interval(range));
+    Task<Result<BlockInterval>> zeroing =
+        has_detached_owners(keys) ? zero_each_chunk(range) : zero_within_budget(range);
+    const Result<BlockInterval> rest = co_await zeroing;
     if (!rest) co_return forward_error(rest);
     if (rest->begin < rest->end) deferred_ranges[range.volume_id].push_back(*rest);
   }
   for (auto& [volume_id, intervals] : deferred_ranges) {
     record_probe("store.zeroing_deferred");
+    changed_chunks_.push_back({volume_id});
     get_mutable_family(state_.family_ids.at(volume_id))
         .defer_zeroing(volume_id, std::move(intervals));
   }
@@ -120,26 +146,39 @@ Task<Status> BlockMapWriter::zero_ranges(std::span<const BlockRange> ranges) {
 
 Task<Result<BlockInterval>> BlockMapWriter::zero_within_budget(BlockRange range) {
   const FamilyId family_id = state_.family_ids.at(range.volume_id);
-  const LayerId layer_id = get_mutable_family(family_id).get_volume_layer_id(range.volume_id);
   BlockInterval rest = get_block_interval(range);
   while (rest.begin < rest.end &&
          (reclaim_budget_ > 0 || rest.end - rest.begin < kMinDeferredBlocks)) {
     co_await slicer_.reserve_time(kChunkLookupCost);
-    const auto scanned =
-        co_await owners_.scan(get_chunk_key_range(family_id, rest), kOwnersPerScan);
+    const auto scanned = co_await scan_owners(get_chunk_key_range(family_id, rest), kOwnersPerScan);
     if (!scanned) co_return forward_error(scanned);
     if (scanned->empty()) co_return BlockInterval();
     reclaim_budget_ -= kBudgetPerScannedEntry * std::ssize(*scanned);
     for (EntrySpan entries = *scanned; !entries.empty();) {
       const ChunkId chunk = get_key_chunk(entries.front().key);
-      update_chunk(
-          chunk, consume_chunk_entries(entries),
-          {.layer_id = layer_id, .zeroed_mask = get_interval_mask(rest, chunk.chunk_index)});
+      update_chunk(chunk, consume_chunk_entries(entries),
+                   {.volume_id = range.volume_id,
+                    .zeroed_mask = get_interval_mask(rest, chunk.chunk_index)});
       rest.begin = (chunk.chunk_index + 1) * kBlocksPerChunk;
       co_await reserve_update_time();
     }
   }
   co_return rest;
+}
+
+Task<Result<BlockInterval>> BlockMapWriter::zero_each_chunk(BlockRange range) {
+  const BlockInterval interval = get_block_interval(range);
+  if (range.block_count > kMaxExplicitHoleChunks * kBlocksPerChunk) co_return interval;
+  for (ChunkId chunk{state_.family_ids.at(range.volume_id), interval.begin / kBlocksPerChunk};
+       chunk.chunk_index * kBlocksPerChunk < interval.end; ++chunk.chunk_index) {
+    const Result<EntryVector> stored = co_await scan_owners(chunk.get_key_range());
+    if (!stored) co_return forward_error(stored);
+    update_chunk(chunk, *stored,
+                 {.volume_id = range.volume_id,
+                  .zeroed_mask = get_interval_mask(interval, chunk.chunk_index)});
+    co_await reserve_update_time();
+  }
+  co_return BlockInterval();
 }
 
 Task<Status> BlockMapWriter::write_blocks(std::vector<BlockWrite> writes) {
@@ -150,20 +189,50 @@ Task<Status> BlockMapWriter::write_blocks(std::vector<BlockWrite> writes) {
     const Status status = co_await write_volume_blocks(group);
     if (!status) co_return status;
   }
+  if (state_.partial_blocks.blocks.size() > kMaxPartialBlockCount) {
+    co_return make_error(ErrorCode::kIoError,
+                         "{} unreadable blocks are partly overwritten, above the limit of {}",
+                         state_.partial_blocks.blocks.size(), kMaxPartialBlockCount);
+  }
   co_return Status();
 }
 
+Task<Result<BlockMapWriter::ChunkLookup>> BlockMapWriter::look_up_chunk(
+    ChunkId chunk, std::span<const BlockWrite> writes) {
+  const VolumeFamily& family = *state_.families.at(chunk.family_id);
+  const KeyRange keys = chunk.get_key_range();
+  if (family.get_layers().size() > kMaxScannedLayerCount && !has_detached_owners(keys) &&
+      !state_.partial_blocks.has_blocks_in(keys) &&
+      std::ranges::none_of(writes, is_partial_write)) {
+    const LayerId layer_id = family.get_volume_layer_id(writes.front().volume_id);
+    const KeyRange own_keys{chunk.get_ownership_key(layer_id, 0),
+                            chunk.get_ownership_key(layer_id, kHoleSlot)};
+    Result<EntryVector> own_entries = co_await scan_owners(own_keys);
+    if (!own_entries) co_return forward_error(own_entries);
+    BlockMask own_mask = 0;
+    for (const TreeEntry& entry : *own_entries) own_mask |= entry.value;
+    const auto is_owned = [own_mask](const BlockWrite& write) {
+      return (own_mask & get_block_bit(write.block_index)) != 0;
+    };
+    if (std::ranges::all_of(writes, is_owned)) co_return ChunkLookup{std::move(*own_entries), true};
+  }
+  Result<EntryVector> entries = co_await scan_owners(keys);
+  if (!entries) co_return forward_error(entries);
+  update_cost_ += kOwnerScanCost * entries->size();
+  co_return ChunkLookup{std::move(*entries)};
+}
+
 Task<Status> BlockMapWriter::write_volume_blocks(std::span<const BlockWrite> writes) {
-  const FamilyId family_id = get_or_create_family(writes.front().volume_id);
-  const LayerId layer_id =
-      get_mutable_family(family_id).get_volume_layer_id(writes.front().volume_id);
+  const VolumeId volume_id = writes.front().volume_id;
+  const FamilyId family_id = get_or_create_family(volume_id);
   const auto chunk_writes = split_writes(writes, kBlocksPerChunk, get_chunk_index);
 
   co_await slicer_.reserve_time(kChunkLookupCost * chunk_writes.size());
-  std::vector<Task<Result<EntryVector>>> lookups;
+  std::vector<Task<Result<ChunkLookup>>> lookups;
   lookups.reserve(chunk_writes.size());
   for (const auto& run : chunk_writes) {
-    lookups.push_back(owners_.scan(ChunkId{family_id, get_chunk_index(run[0])}.get_key_range()));
+    lookups.push_back(look_up_chunk({family_id, get_chunk_index(run[0])}, run));
+    if (update_cost_ >= kMaxUnchargedCost) co_await reserve_update_time();
   }
   const auto stored = co_await await_all(std::move(lookups));
   if (!stored) co_return forward_error(stored);
@@ -173,11 +242,16 @@ Task<Status> BlockMapWriter::write_volume_blocks(std::span<const BlockWrite> wri
   for (size_t index = 0; index < chunk_writes.size(); ++index) {
     const std::span<const BlockWrite> run = chunk_writes[index];
     const ChunkId chunk{family_id, get_chunk_index(run[0])};
-    ChunkChange change{.layer_id = layer_id};
-    for (const BlockWrite& write : run) change.written_mask |= get_block_bit(write.block_index);
-    for (const OwnedBlocks& written : update_chunk(chunk, (*stored)[index], change)) {
-      add_slot_writes(chunk, written, run, appends);
+    const ChunkLookup& lookup = (*stored)[index];
+    OwnedBlocksList written;
+    if (lookup.is_overwrite) {
+      record_probe("store.own_layer_overwritten");
+      std::ranges::transform(lookup.entries, std::back_inserter(written), decode_owned_blocks);
+    } else {
+      written = update_chunk(chunk, lookup.entries, {.volume_id = volume_id, .writes = run});
     }
+    for (const OwnedBlocks& blocks : written) add_slot_writes(chunk, blocks, run, appends);
+    if (update_cost_ >= kMaxUnchargedCost) co_await reserve_update_time();
   }
   co_await reserve_update_time();
   co_return co_await append_data(LogStream::kHostData, appends);
@@ -189,8 +263,9 @@ void BlockMapWriter::add_slot_writes(ChunkId chunk, OwnedBlocks written,
   for (const BlockWrite& write : writes) {
     if ((written.mask & get_block_bit(write.block_index)) == 0) continue;
     const TreeKey key = chunk.get_location_key(written.slot, write.block_index % kBlocksPerChunk);
-    if (write.data == nullptr || (write.inherited_sectors | write.lost_sectors) != 0) {
-      locations_.put(make_pointer_entry(key, kUnreadableBlock));
+    if ((write.inherited_sectors | write.lost_sectors) != 0) options_.on_unreadable_block(key);
+    if (write.lost_sectors == kAllSectors) {
+      locations_.put(make_pointer_entry(key, kDestroyedBlock));
     } else {
       appends.push_back({write.data, make_block_tag(BlockKind::kData, key), write.checksum});
     }
@@ -237,20 +312,23 @@ Task<Status> BlockMapWriter::run_sweeps(uint64_t max_used_blocks) {
     const VolumeFamily& family = get_mutable_family(family_id);
     if (family.get_layers().empty()) {
       state_.families.erase(family_id);
+    } else if (family.get_volume_layers().empty() &&
+               has_detached_owners(get_family_key_range(family_id))) {
+      start_purge(family_id);
     } else if (family.get_sweep() && (reclaim_budget_ > 0 || state_.used_blocks > max_used_blocks ||
                                       family.get_layers().size() > kMaxUnsweptLayerCount)) {
       queue.push_back(family_id);
     }
   }
-  co_return Status();
+  for (const TreeKey key : state_.partial_blocks.release_unused_bases()) locations_.erase(key);
+  co_return co_await run_purges();
 }
 
 Task<Status> BlockMapWriter::run_sweep_step(FamilyId family_id) {
   record_probe("store.sweep_step");
   VolumeFamily& family = get_mutable_family(family_id);
-  const KeyRange keys{ChunkId{family_id, family.get_sweep()->next_chunk}.get_key(),
-                      ChunkId{family_id, kMaxChunkCount}.get_key()};
-  const auto scanned = co_await owners_.scan(keys, kOwnersPerScan);
+  const KeyRange keys = get_family_key_range(family_id, family.get_sweep()->next_chunk);
+  const auto scanned = co_await scan_owners(keys, kOwnersPerScan);
   if (!scanned) co_return forward_error(scanned);
   reclaim_budget_ -= kBudgetPerScannedEntry * std::ssize(*scanned);
   for (EntrySpan entries = *scanned; !entries.empty();) {
@@ -259,53 +337,15 @@ Task<Status> BlockMapWriter::run_sweep_step(FamilyId family_id) {
     family.advance_sweep(chunk.chunk_index + 1);
     co_await reserve_update_time();
   }
-  if (scanned->size() < kOwnersPerScan) {
-    record_probe("store.sweep_finished");
-    family.finish_sweep();
+  if (scanned->size() >= kOwnersPerScan) co_return Status();
+  record_probe("store.sweep_finished");
+  family.finish_sweep([this, family_id](BlockInterval zeroed) {
+    return has_detached_owners(get_chunk_key_range(family_id, zeroed));
+  });
+  if (!family.needs_recount() || has_detached_owners(get_family_key_range(family_id))) {
+    co_return Status();
   }
-  co_return Status();
-}
-
-OwnedBlocksList BlockMapWriter::update_chunk(ChunkId chunk, EntrySpan stored, ChunkChange change) {
-  VolumeFamily& family = get_mutable_family(chunk.family_id);
-  const ChunkOwnership before(family, stored);
-  ChunkOwnership after = before;
-  std::span<const LayerId> changed_volumes(&change.layer_id, change.layer_id == kNoLayer ? 0 : 1);
-  if (after.add_deferred_holes(chunk.chunk_index)) changed_volumes = family.get_volume_layers();
-  OwnedBlocksList written = after.update(change.layer_id, change.zeroed_mask, change.written_mask);
-
-  for (const LayerId layer_id : changed_volumes) {
-    family.add_mapped_blocks(layer_id, count_data_blocks(after.get_visible_data(layer_id)) -
-                                           count_data_blocks(before.get_visible_data(layer_id)));
-  }
-  store_versions(chunk, before.get_all_versions(), after.get_all_versions());
-  update_cost_ += kChunkUpdateCost * (stored.size() + changed_volumes.size());
-  return written;
-}
-
-void BlockMapWriter::store_versions(ChunkId chunk, const OwnedBlocksList& before,
-                                    const OwnedBlocksList& after) {
-  VolumeFamily& family = get_mutable_family(chunk.family_id);
-  for (const OwnedBlocks& blocks : before) {
-    if (find_mask(after, blocks) == 0) {
-      owners_.erase(chunk.get_ownership_key(blocks.layer_id, blocks.slot));
-      family.add_entry_count(blocks.layer_id, -1);
-    }
-    if (blocks.slot == kHoleSlot) continue;
-    for_each_bit(blocks.mask & ~get_slot_mask(after, blocks.slot), [&](uint32_t bit_index) {
-      locations_.erase(chunk.get_location_key(blocks.slot, bit_index));
-      update_cost_ += kTreeUpdateCost;
-      --reclaim_budget_;
-    });
-  }
-  for (const OwnedBlocks& blocks : after) {
-    const BlockMask previous_mask = find_mask(before, blocks);
-    if (previous_mask == blocks.mask) continue;
-    owners_.put(
-        {.key = chunk.get_ownership_key(blocks.layer_id, blocks.slot), .value = blocks.mask});
-    if (previous_mask == 0) family.add_entry_count(blocks.layer_id, 1);
-  }
-  state_.used_blocks += count_data_blocks(after) - count_data_blocks(before);
+  co_return co_await recount_mapped_blocks(family_id);
 }
 
 Task<> BlockMapWriter::reserve_update_time() {
@@ -320,9 +360,25 @@ uint64_t BlockMapWriter::estimate_flush_pages(uint64_t page_count) const {
   return estimate_page_writes(change_count, page_count);
 }
 
-Task<Result<BlockMapState>> BlockMapWriter::finish(TreeShape shape) {
-  Status status = co_await owners_.flush(shape);
-  if (status) status = co_await locations_.flush(shape);
+Task<Status> BlockMapWriter::flush_family_trees() {
+  const DetachPolicy policy{options_.max_detached_level,
+                            ChunkId{state_.next_family_id, 0}.get_key()};
+  const uint32_t previous_detach_count = owners_.get_state().detach_count;
+  const Status status = co_await owners_.flush(options_.shape, policy);
+  if (!status) co_return status;
+  if (owners_.get_state().detach_count != previous_detach_count) {
+    state_.detached_slot_limit = state_.slot_limit;
+  }
+  co_return co_await locations_.flush(options_.shape, policy);
+}
+
+Task<Status> BlockMapWriter::flush_dead_blocks() {
+  const TreeKey key_limit = get_dead_block_key(make_block_address(log_.get_next_segment_id(), 0));
+  return dead_blocks_.flush(options_.shape, {options_.max_detached_level, key_limit});
+}
+
+Task<Result<BlockMapState>> BlockMapWriter::finish() {
+  Status status = co_await flush_family_trees();
   if (!status) co_return forward_error(status);
 
   const SegmentTable removed_segments = log_.remove_empty_segments();
@@ -333,13 +389,13 @@ Task<Result<BlockMapState>> BlockMapWriter::finish(TreeShape shape) {
       co_await slicer_.reserve_time(kTreeUpdateCost);
     }
   }
-  status = co_await dead_blocks_.flush(shape);
+  status = co_await flush_dead_blocks();
   if (!status) co_return forward_error(status);
   log_.remove_empty_segments();  // Those that held the last pages of the dead block tree.
 
-  state_.ownership_root = owners_.get_root();
-  state_.location_root = locations_.get_root();
-  state_.dead_block_root = dead_blocks_.get_root();
+  state_.ownership_tree = owners_.get_state();
+  state_.location_tree = locations_.get_state();
+  state_.dead_block_tree = dead_blocks_.get_state();
   co_return std::move(state_);
 }
 

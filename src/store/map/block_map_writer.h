@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/map/block_map.h"
+#include "store/map/chunk_view_cache.h"
 
 namespace pairstore {
 
@@ -9,15 +10,53 @@ constexpr uint64_t estimate_page_writes(uint64_t change_count, uint64_t page_cou
   return std::min(page_count, (2 * change_count) + 32) + (change_count / 32) + 4;
 }
 
+// The attached pages that transactions could not read. The next transaction detaches them first.
+struct UnreadableMapPages {
+  BufferedTree::UnreadablePages ownership_pages;
+  BufferedTree::UnreadablePages location_pages;
+  BufferedTree::UnreadablePages dead_block_pages;
+
+  bool operator==(const UnreadableMapPages&) const = default;
+
+  void remove_pages(const UnreadableMapPages& other) {
+    for (const auto& [key, level] : other.ownership_pages) ownership_pages.erase(key);
+    for (const auto& [key, level] : other.location_pages) location_pages.erase(key);
+    for (const auto& [key, level] : other.dead_block_pages) dead_block_pages.erase(key);
+  }
+};
+
 // One transaction's changes to the block map. Only relocate_blocks() tasks may run concurrently. A
 // task's arguments must stay valid until it ends. After a failure the writer must be discarded.
 class BlockMapWriter {
  public:
-  // Zeroing and sweeping together free about reclaim_budget blocks, and defer the rest to sweeps.
-  BlockMapWriter(PageStore& pages, BlockMapState state, uint64_t reclaim_budget);
+  struct Options {
+    TreeShape shape;
+    // Zeroing and sweeping together free about this many blocks, and defer the rest to sweeps.
+    uint64_t reclaim_budget = 0;
+    uint32_t max_detached_level = 0;  // See DetachPolicy.
+    UnreadableMapPages& unreadable_pages;
+    // Receives the location key of each block that is unreadable, or is written with lost sectors.
+    std::function<void(TreeKey)> on_unreadable_block;
+  };
+
+  struct Relocation {
+    size_t live_count = 0;
+    // A failed read. Blocks that are or may be live have then stayed where they are.
+    Status read_status;
+  };
+
+  BlockMapWriter(PageStore& pages, BlockMapState state, Options options);
   BlockMapWriter(const BlockMapWriter&) = delete;
   BlockMapWriter& operator=(const BlockMapWriter&) = delete;
 
+  // The steps of a transaction, in their order.
+
+  Task<Status> detach_unreadable_pages();
+  // Merges a bounded number of the detached pages and the bases of partial blocks that are readable
+  // again. Returns whether it merged any.
+  Task<Result<bool>> merge_readable_data();
+  // Merges the partial blocks whose base is partial too, so that rewrites form no long chain.
+  Task<Status> shorten_partial_chains();
   Task<> apply_volume_operations(std::span<const VolumeOperation> operations);
   // ranges are sorted and disjoint.
   Task<Status> zero_ranges(std::span<const BlockRange> ranges);
@@ -25,51 +64,93 @@ class BlockMapWriter {
   Task<Status> write_blocks(std::vector<BlockWrite> writes);
   // Ignores the budget while more than max_used_blocks are used.
   Task<Status> run_sweeps(uint64_t max_used_blocks);
-  // Moves the live blocks among those of a committed stripe, and returns their count.
-  Task<Result<size_t>> relocate_blocks(std::vector<TaggedBlock> blocks);
+  // Moves the live blocks among those of a committed stripe. Fails only if an append does.
+  Task<Result<Relocation>> relocate_blocks(std::vector<TaggedBlock> blocks);
+  // Writes the trees, removes the empty segments from the log, and returns the new state.
+  Task<Result<BlockMapState>> finish();
 
   // Returns a generous estimate of the pages that finish() writes, if the trees have page_count.
   [[nodiscard]] uint64_t estimate_flush_pages(uint64_t page_count) const;
-  // Writes the trees, removes the empty segments from the log, and returns the new state.
-  Task<Result<BlockMapState>> finish(TreeShape shape);
+  [[nodiscard]] std::vector<ChangedChunks> take_changed_chunks() {
+    return std::move(changed_chunks_);
+  }
 
  private:
   struct ChunkChange {
-    LayerId layer_id = kNoLayer;
+    VolumeId volume_id = 0;  // 0 in a sweep.
     BlockMask zeroed_mask = 0;
-    BlockMask written_mask = 0;
+    std::span<const BlockWrite> writes;
+  };
+
+  // The result of reading what a chunk's writes need from the ownership tree.
+  struct ChunkLookup {
+    EntryVector entries;
+    // The entries are only those of the volume's layer, which has all of the written blocks.
+    bool is_overwrite = false;
   };
 
   VolumeFamily& get_mutable_family(FamilyId family_id);
   FamilyId get_or_create_family(VolumeId volume_id);
+  // Returns the attached entries. ChunkOwnership needs no others, given the detach serial.
+  Task<Result<EntryVector>> scan_owners(KeyRange keys, size_t entry_limit = SIZE_MAX);
+  [[nodiscard]] bool has_detached_owners(KeyRange keys) const {
+    return owners_.get_state().find_detach_serial(keys) != 0;
+  }
   void apply_volume_operation(VolumeOperation operation);
   // Returns the suffix of range that exceeds the budget.
   Task<Result<BlockInterval>> zero_within_budget(BlockRange range);
+  // The same for a range in which a chunk without attached entries can still have data.
+  Task<Result<BlockInterval>> zero_each_chunk(BlockRange range);
   // All of writes are to one volume.
   Task<Status> write_volume_blocks(std::span<const BlockWrite> writes);
-  // Adds the writes in written.mask to appends, or records them as unreadable.
+  Task<Result<ChunkLookup>> look_up_chunk(ChunkId chunk, std::span<const BlockWrite> writes);
+  // Adds the writes in written.mask to appends, or records them as destroyed.
   void add_slot_writes(ChunkId chunk, OwnedBlocks written, std::span<const BlockWrite> writes,
                        std::vector<BlockAppend>& appends);
   Task<Status> run_sweep_step(FamilyId family_id);
-  // `stored` is all of the chunk's ownership entries. Returns the slots of change.written_mask.
-  OwnedBlocksList update_chunk(ChunkId chunk, EntrySpan stored, ChunkChange change);
-  void store_versions(ChunkId chunk, const OwnedBlocksList& before, const OwnedBlocksList& after);
+  // `stored` is all of the chunk's attached entries. Returns the slots of change.writes.
+  OwnedBlocksList update_chunk(ChunkId chunk, EntrySpan stored, const ChunkChange& change);
+  // reserved_blocks keep their location entries even if no layer owns them afterwards.
+  void store_versions(ChunkId chunk, const OwnedBlocksList& before, const OwnedBlocksList& after,
+                      const OwnedBlocksList& reserved_blocks);
+  void free_versions(ChunkId chunk, OwnedBlocks freed, const OwnedBlocksList& reserved_blocks);
+  // Enters the partial blocks among writes, whose bases are in previous_view, into the table.
+  void record_partial_writes(ChunkId chunk, const OwnedBlocksList& written,
+                             std::span<const BlockWrite> writes, const ChunkView& previous_view,
+                             uint32_t min_birth);
   // Charges the time of the update_chunk() calls since the previous call.
   Task<> reserve_update_time();
   Task<Status> append_data(LogStream stream, std::span<const BlockAppend> blocks);
+  Task<Status> flush_family_trees();
+  Task<Status> flush_dead_blocks();
 
   // In block_relocation.cc.
-  Task<Result<std::vector<TaggedBlock>>> select_live_data(std::vector<TaggedBlock> blocks);
-  Task<Status> copy_data(std::span<const TaggedBlock> blocks);
-  Task<Result<size_t>> relocate_pages(std::span<const TaggedBlock> blocks);
+  Task<std::vector<TaggedBlock>> select_live_data(std::vector<TaggedBlock> blocks,
+                                                  Status& read_status);
+  Task<Status> copy_data(std::span<const TaggedBlock> blocks, Status& read_status);
+  Task<Relocation> relocate_pages(std::span<const TaggedBlock> blocks);
+
+  // In block_map_repair.cc.
+  Task<bool> reattach_pages();
+  // Returns how many of the partial blocks it merged with their bases.
+  Task<Result<size_t>> merge_partial_blocks(std::span<const TreeKey> keys);
+  // Returns the version's data block with the sectors of its base.
+  Task<Result<Bytes>> read_with_base(TreeKey key, PartialBlock block);
+  Task<Status> recount_mapped_blocks(FamilyId family_id);
+  void start_purge(FamilyId family_id);
+  Task<Status> run_purges();
+  // Returns true once the family has no attached entries left.
+  Task<Result<bool>> run_purge_step(FamilyId family_id, FamilyPurge& purge);
 
   SegmentLog& log_;
   TimeSlicer& slicer_;
   BlockMapState state_;
+  Options options_;
   absl::btree_map<FamilyId, std::shared_ptr<VolumeFamily>> copied_families_;
   BufferedTree owners_;
   BufferedTree locations_;
   BufferedTree dead_blocks_;
+  std::vector<ChangedChunks> changed_chunks_;
   int64_t reclaim_budget_;
   Duration update_cost_{};
 };

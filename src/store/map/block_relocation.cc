@@ -17,51 +17,60 @@ std::vector<BlockPointer> list_pointers(std::span<const TaggedBlock> blocks) {
 
 }  // namespace
 
-Task<Result<size_t>> BlockMapWriter::relocate_blocks(std::vector<TaggedBlock> blocks) {
+Task<Result<BlockMapWriter::Relocation>> BlockMapWriter::relocate_blocks(
+    std::vector<TaggedBlock> blocks) {
   if (blocks.empty() || get_tag_kind(blocks.front().tag) != BlockKind::kData) {
     co_return co_await relocate_pages(blocks);
   }
-  Result<std::vector<TaggedBlock>> live_blocks = co_await select_live_data(std::move(blocks));
-  if (!live_blocks) co_return forward_error(live_blocks);
-  std::ranges::sort(*live_blocks, {}, &TaggedBlock::tag);
-  const Status status = co_await copy_data(*live_blocks);
+  Relocation relocation;
+  std::vector<TaggedBlock> live_blocks =
+      co_await select_live_data(std::move(blocks), relocation.read_status);
+  relocation.live_count = live_blocks.size();
+  std::ranges::sort(live_blocks, {}, &TaggedBlock::tag);
+  const Status status = co_await copy_data(live_blocks, relocation.read_status);
   if (!status) co_return forward_error(status);
-  co_return live_blocks->size();
+  co_return relocation;
 }
 
-// A block that is not marked dead still has its entry somewhere in the location tree. That entry is
-// current unless an interior page buffers a newer one, so no leaf has to be read.
-Task<Result<std::vector<TaggedBlock>>> BlockMapWriter::select_live_data(
-    std::vector<TaggedBlock> blocks) {
+Task<std::vector<TaggedBlock>> BlockMapWriter::select_live_data(std::vector<TaggedBlock> blocks,
+                                                                Status& read_status) {
   const auto bounds = std::ranges::minmax(
       blocks, {}, [](const TaggedBlock& block) { return block.pointer.address; });
   const KeyRange keys{get_dead_block_key(bounds.min.pointer.address),
                       get_dead_block_key(bounds.max.pointer.address).get_group_end()};
-  const Result<EntryVector> dead_masks = co_await dead_blocks_.scan(keys);
-  if (!dead_masks) co_return forward_error(dead_masks);
+  const BufferedTree::PartialScan dead_masks = co_await dead_blocks_.scan_readable(keys);
   std::erase_if(blocks, [&](const TaggedBlock& block) {
-    return is_marked_dead(*dead_masks, block.pointer.address);
+    return is_marked_dead(dead_masks.entries, block.pointer.address) ||
+           !state_.families.contains(get_key_chunk(get_tag_key(block.tag)).family_id);
   });
 
+  // A block that is not marked dead still has its entry somewhere in the location tree. That entry
+  // is current unless a page above it has a newer one, so no leaf has to be read.
+  const bool has_dead_marks = dead_masks.gaps.empty();
   std::vector<Task<Result<std::optional<TreeEntry>>>> lookups;
   lookups.reserve(blocks.size());
   for (const TaggedBlock& block : blocks) {
     co_await slicer_.reserve_time(kLookupCost);
-    lookups.push_back(locations_.find_buffered_entry(get_tag_key(block.tag)));
+    const TreeKey key = get_tag_key(block.tag);
+    lookups.push_back(has_dead_marks ? locations_.find_buffered_entry(key)
+                                     : locations_.find_entry(key));
   }
-  const auto buffered_entries = co_await await_all(std::move(lookups));
-  if (!buffered_entries) co_return forward_error(buffered_entries);
-
   std::vector<TaggedBlock> live_blocks;
   for (size_t index = 0; index < blocks.size(); ++index) {
-    const std::optional<TreeEntry>& entry = (*buffered_entries)[index];
-    if (!entry || entry->value == blocks[index].pointer.address)
+    const Result<std::optional<TreeEntry>> result = co_await lookups[index];
+    if (!result) {
+      read_status = forward_error(result);
+      continue;
+    }
+    const std::optional<TreeEntry>& entry = *result;
+    if (entry ? entry->value == blocks[index].pointer.address : has_dead_marks) {
       live_blocks.push_back(blocks[index]);
+    }
   }
   co_return live_blocks;
 }
 
-Task<Status> BlockMapWriter::copy_data(std::span<const TaggedBlock> blocks) {
+Task<Status> BlockMapWriter::copy_data(std::span<const TaggedBlock> blocks, Status& read_status) {
   if (blocks.empty()) co_return Status();
   co_await slicer_.reserve_time(kBlockReadCost * blocks.size());
   const Result<Bytes> contents = co_await read_block_list(log_.get_array(), list_pointers(blocks));
@@ -76,18 +85,21 @@ Task<Status> BlockMapWriter::copy_data(std::span<const TaggedBlock> blocks) {
     co_return co_await append_data(LogStream::kRelocatedData, appends);
   }
   if (blocks.size() == 1) {
-    record_probe("store.unreadable_block_relocated");
-    locations_.put(make_pointer_entry(get_tag_key(blocks.front().tag), kUnreadableBlock));
+    record_probe("store.unreadable_block_kept");
+    options_.on_unreadable_block(get_tag_key(blocks.front().tag));
+    if (!is_mutation_enabled("unreadable-block-retention")) read_status = forward_error(contents);
     co_return Status();
   }
-  // Bisect, so that only the unreadable blocks are lost.
-  const Status status = co_await copy_data(blocks.first(blocks.size() / 2));
-  if (!status) co_return status;
-  co_return co_await copy_data(blocks.subspan(blocks.size() / 2));
+  // Bisect, so that only the unreadable blocks stay.
+  Task<Status> first_half = copy_data(blocks.first(blocks.size() / 2), read_status);
+  const Status second_status = co_await copy_data(blocks.subspan(blocks.size() / 2), read_status);
+  const Status first_status = co_await first_half;
+  co_return first_status ? second_status : first_status;
 }
 
 // Ignores blobs: each transaction replaces all of them.
-Task<Result<size_t>> BlockMapWriter::relocate_pages(std::span<const TaggedBlock> blocks) {
+Task<BlockMapWriter::Relocation> BlockMapWriter::relocate_pages(
+    std::span<const TaggedBlock> blocks) {
   std::vector<Task<Result<bool>>> lookups;
   for (const TaggedBlock& block : blocks) {
     co_await slicer_.reserve_time(kLookupCost);
@@ -97,10 +109,10 @@ Task<Result<size_t>> BlockMapWriter::relocate_pages(std::span<const TaggedBlock>
     if (kind == BlockKind::kDeadBlockPage) lookups.push_back(dead_blocks_.relocate_page(block));
   }
   const Result<std::vector<bool>> is_live = co_await await_all(std::move(lookups));
-  if (!is_live) co_return forward_error(is_live);
+  if (!is_live) co_return Relocation{.read_status = forward_error(is_live)};
   const size_t live_count = std::ranges::count(*is_live, true);
   if (live_count > 0) record_probe("store.pages_relocated");
-  co_return live_count;
+  co_return Relocation{.live_count = live_count};
 }
 
 }  // namespace pairstore

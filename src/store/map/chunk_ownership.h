@@ -17,45 +17,87 @@ using OwnedBlocksList = absl::InlinedVector<OwnedBlocks, 4>;
 
 // Returns the union of the masks that have the slot.
 BlockMask get_slot_mask(const OwnedBlocksList& list, Slot slot);
+BlockMask merge_masks(const OwnedBlocksList& list);
 // Returns the number of versions that are not holes.
 int64_t count_data_blocks(const OwnedBlocksList& list);
 
-// Every version that a family stores of the blocks of one chunk. All the rules of sharing are here.
-// The family's layers must not be added or removed during the object's lifetime.
+// What one volume reads in a chunk. The blocks in neither member are holes.
+struct ChunkView {
+  OwnedBlocksList data;
+  BlockMask unknown_mask = 0;  // The entries that decide these blocks are unreadable.
+
+  [[nodiscard]] BlockMask get_data_mask() const { return merge_masks(data); }
+  // Returns kHoleSlot for a hole, and kUnresolvedSlot for a block in unknown_mask.
+  [[nodiscard]] Slot get_slot(uint64_t block_index) const;
+};
+
+// The slots that new versions must not take.
+struct SlotReservations {
+  Slot first_free_slot = 0;
+  OwnedBlocksList blocks;  // Their layer IDs are ignored.
+};
+
+// Every version that a family stores of the blocks of one chunk. All the rules of sharing are here,
+// and each takes one pass over the versions. The family's layers must not be added or removed
+// during the object's lifetime.
 class ChunkOwnership {
  public:
-  ChunkOwnership(const VolumeFamily& family, EntrySpan entries);
+  // Adds to the count of each volume from volume_index on, in the order of get_volume_layers().
+  struct CountStep {
+    uint32_t volume_index;
+    int32_t block_count;
+  };
+
+  // If entries lacks those of an unread subtree, min_birth is its serial. The layers that were born
+  // earlier are then ignored: the others hide them, and have all their entries.
+  ChunkOwnership(const VolumeFamily& family, EntrySpan entries, uint32_t min_birth = 0);
+
+  [[nodiscard]] uint32_t get_min_birth() const { return min_birth_; }
 
   // Adds the holes that Layer::zeroed_ranges imply. Returns false if there are none.
   bool add_deferred_holes(uint64_t chunk_index);
 
-  // Returns the data blocks that the volume of volume_layer_id reads.
-  [[nodiscard]] OwnedBlocksList get_visible_data(LayerId volume_layer_id) const;
+  // Returns what the volumes of layer_id read, if it has only one or the result is the same for
+  // all. Ignores the layers that were born at birth_limit or later.
+  [[nodiscard]] ChunkView get_view(LayerId layer_id, uint32_t birth_limit = UINT32_MAX) const;
+  // Appends steps whose sums are the number of data blocks that each volume reads, times factor.
+  void append_count_steps(int factor, std::vector<CountStep>& steps) const;
+  // In the order of their ownership keys.
   [[nodiscard]] OwnedBlocksList get_all_versions() const;
 
   // Replaces blocks of a volume, drops the versions that no volume reads, and moves the others to
   // their layers' merge targets. Returns the slots of written_mask. With two empty masks,
   // volume_layer_id is ignored.
-  OwnedBlocksList update(LayerId volume_layer_id, BlockMask zeroed_mask, BlockMask written_mask);
+  OwnedBlocksList update(LayerId volume_layer_id, BlockMask zeroed_mask, BlockMask written_mask,
+                         const SlotReservations& reservations = {});
 
  private:
   struct Version : OwnedBlocks {
-    const Layer* layer;
-  };
-  using VersionList = absl::InlinedVector<Version, 4>;
+    uint16_t order;  // LayerPosition::order of layer_id.
 
+    [[nodiscard]] uint32_t get_sort_key() const { return (uint32_t{order} << 16) | slot; }
+  };
+  using VersionSpan = std::span<Version>;
+
+  [[nodiscard]] Version make_version(OwnedBlocks blocks) const;
+  [[nodiscard]] const LayerPosition& get_position(const Version& version) const {
+    return family_.get_position(version.layer_id);
+  }
+  // Restores the order of versions_, and combines the versions of equal layer and slot.
+  void sort_versions();
+  VersionSpan get_layer_versions(LayerId layer_id);
   void add_blocks(OwnedBlocks blocks);
   void remove_blocks(LayerId layer_id, BlockMask mask);
-  // Calls visitor(index in versions_, mask) for the blocks that a volume reads from each version.
-  template <typename Visitor>
-  void visit_visible_versions(uint32_t volume_index, Visitor visitor) const;
   void drop_unread_versions();
   void move_to_merge_targets();
-  OwnedBlocksList allocate_slots(LayerId layer_id, BlockMask mask);
+  OwnedBlocksList allocate_slots(LayerId layer_id, BlockMask mask,
+                                 const SlotReservations& reservations);
   void drop_redundant_holes();
 
   const VolumeFamily& family_;
-  VersionList versions_;  // By descending depth. Masks can be empty.
+  uint32_t min_birth_;
+  // By get_sort_key(), so ancestors come before their descendants. Masks can be empty.
+  absl::InlinedVector<Version, 4> versions_;
 };
 
 }  // namespace pairstore

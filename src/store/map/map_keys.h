@@ -14,6 +14,8 @@ using FamilyId = uint32_t;  // Never reused.
 // moves to another layer, so that its location entry and its tag on the disks stay valid.
 using Slot = uint16_t;
 inline constexpr Slot kHoleSlot = 0xFFFF;  // The version is all zeros and has no location.
+// Below kHoleSlot, and never allocated. See PartialBlock.
+inline constexpr Slot kUnresolvedSlot = 0xFFFE;
 
 // One bit for each block of a chunk.
 using BlockMask = uint64_t;
@@ -43,6 +45,18 @@ void for_each_bit(BlockMask mask, Visitor visitor) {
   for (; mask != 0; mask &= mask - 1) visitor(static_cast<uint32_t>(std::countr_zero(mask)));
 }
 
+// Calls visitor with the blocks of each maximal run of set bits, in ascending order.
+template <typename Visitor>
+void for_each_run(uint64_t chunk_index, BlockMask mask, Visitor visitor) {
+  while (mask != 0) {
+    const int first_bit = std::countr_zero(mask);
+    const uint64_t begin = (chunk_index * kBlocksPerChunk) + first_bit;
+    const BlockInterval run{begin, begin + std::countr_one(mask >> first_bit)};
+    mask &= ~get_interval_mask(run, chunk_index);
+    visitor(run);
+  }
+}
+
 // Returns a key of the group with the given 64-bit number.
 constexpr TreeKey make_group_key(uint64_t group, uint32_t index = 0) {
   return {static_cast<uint32_t>(group >> 32), static_cast<uint32_t>(group), index};
@@ -70,6 +84,11 @@ struct ChunkId {
 constexpr ChunkId get_key_chunk(TreeKey key) { return {key.high, key.low}; }
 constexpr LayerId get_ownership_layer_id(TreeKey key) { return key.index >> 16; }
 constexpr Slot get_ownership_slot(TreeKey key) { return key.index & 0xFFFF; }
+constexpr Slot get_location_slot(TreeKey key) { return key.index / kBlocksPerChunk; }
+// Returns the location key of another version of the same block.
+constexpr TreeKey replace_location_slot(TreeKey key, Slot slot) {
+  return get_key_chunk(key).get_location_key(slot, key.index % kBlocksPerChunk);
+}
 constexpr uint64_t get_location_block_index(TreeKey key) {
   return (key.low * kBlocksPerChunk) + (key.index % kBlocksPerChunk);
 }
@@ -78,6 +97,21 @@ constexpr uint64_t get_location_block_index(TreeKey key) {
 constexpr KeyRange get_chunk_key_range(FamilyId family_id, BlockInterval blocks) {
   return {ChunkId{family_id, blocks.begin / kBlocksPerChunk}.get_key(),
           ChunkId{family_id, divide_rounding_up(blocks.end, kBlocksPerChunk)}.get_key()};
+}
+
+constexpr KeyRange get_family_key_range(FamilyId family_id, uint64_t first_chunk = 0) {
+  return {ChunkId{family_id, first_chunk}.get_key(), ChunkId{family_id + 1, 0}.get_key()};
+}
+
+// Returns the blocks of the family's chunks that overlap keys.
+constexpr BlockInterval get_key_range_blocks(FamilyId family_id, KeyRange keys) {
+  const KeyRange family_keys = get_family_key_range(family_id);
+  if (keys.end <= family_keys.begin || keys.begin >= family_keys.end) return {};
+  const uint64_t first_chunk = keys.begin < family_keys.begin ? 0 : keys.begin.low;
+  const uint64_t end_chunk = keys.end >= family_keys.end
+                                 ? kMaxChunkCount
+                                 : uint64_t{keys.end.low} + (keys.end.index == 0 ? 0 : 1);
+  return {first_chunk * kBlocksPerChunk, end_chunk * kBlocksPerChunk};
 }
 
 // Removes and returns the entries of the first chunk of a sorted, non-empty sequence.

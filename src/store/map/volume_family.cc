@@ -1,7 +1,9 @@
 #include "store/map/volume_family.h"
 
 #include <algorithm>
+#include <functional>
 #include <limits>
+#include <ranges>
 #include <utility>
 
 #include "base/error.h"
@@ -37,14 +39,27 @@ std::vector<LayerId> list_depth_first(const VolumeFamily::LayerMap& layers) {
 
 }  // namespace
 
-VolumeFamily::VolumeFamily(VolumeId first_volume_id) {
+VolumeFamily::VolumeFamily(VolumeId first_volume_id, uint32_t birth) : birth_(birth) {
   add_layer(kNoLayer, first_volume_id);
   update_derived_state();
 }
 
-VolumeFamily::VolumeFamily(LayerMap layers, std::optional<Sweep> sweep)
-    : layers_(std::move(layers)), sweep_(sweep) {
+VolumeFamily::VolumeFamily(LayerMap layers, std::optional<Sweep> sweep,
+                           std::optional<uint64_t> used_blocks, bool needs_recount)
+    : layers_(std::move(layers)),
+      sweep_(sweep),
+      used_blocks_(used_blocks),
+      needs_recount_(needs_recount) {
   update_derived_state();
+}
+
+LayerId VolumeFamily::renew_volume_layer(VolumeId volume_id, uint32_t min_birth) {
+  const LayerId parent_id = get_volume_layer_id(volume_id);
+  if (get_position(parent_id).birth >= min_birth) return parent_id;
+  layers_.at(parent_id).volume_id = 0;
+  const LayerId layer_id = add_layer(parent_id, volume_id);
+  update_derived_state();
+  return layer_id;
 }
 
 void VolumeFamily::copy_volume(VolumeId target_id, VolumeId source_id) {
@@ -78,6 +93,17 @@ void VolumeFamily::add_mapped_blocks(LayerId layer_id, int64_t difference) {
   layers_.at(layer_id).mapped_blocks += difference;
 }
 
+void VolumeFamily::add_used_blocks(int64_t difference) {
+  if (used_blocks_) *used_blocks_ += difference;
+}
+
+void VolumeFamily::finish_recount(std::span<const int64_t> block_counts) {
+  for (size_t index = 0; index < volume_layers_.size(); ++index) {
+    layers_.at(volume_layers_[index]).mapped_blocks = block_counts[index];
+  }
+  needs_recount_ = false;
+}
+
 LayerId VolumeFamily::add_layer(LayerId parent_id, VolumeId volume_id) {
   LayerId layer_id = 1;
   for (const auto& [used_id, layer] : layers_) {
@@ -86,7 +112,10 @@ LayerId VolumeFamily::add_layer(LayerId parent_id, VolumeId volume_id) {
   }
   PAIRSTORE_CHECK(layer_id < std::numeric_limits<LayerId>::max());
   const uint64_t mapped_blocks = parent_id == kNoLayer ? 0 : get_layer(parent_id).mapped_blocks;
-  layers_.emplace(layer_id, Layer{parent_id, volume_id, mapped_blocks});
+  layers_.emplace(layer_id, Layer{.parent_id = parent_id,
+                                  .volume_id = volume_id,
+                                  .mapped_blocks = mapped_blocks,
+                                  .birth = birth_});
   return layer_id;
 }
 
@@ -99,15 +128,23 @@ void VolumeFamily::start_sweep() {
   for (auto& [layer_id, layer] : layers_) layer.predates_sweep = !layer.zeroed_ranges.empty();
 }
 
-void VolumeFamily::finish_sweep() {
+void VolumeFamily::restart_sweep() {
+  sweep_.reset();
+  start_sweep();
+}
+
+void VolumeFamily::finish_sweep(absl::FunctionRef<bool(BlockInterval)> was_skipped) {
   for (auto& [layer_id, layer] : layers_) {
-    if (std::exchange(layer.predates_sweep, false)) layer.zeroed_ranges.clear();
+    if (std::exchange(layer.predates_sweep, false)) {
+      std::erase_if(layer.zeroed_ranges, std::not_fn(was_skipped));
+    }
   }
   if (std::exchange(sweep_, std::nullopt)->must_repeat) start_sweep();
   update_derived_state();
 }
 
 void VolumeFamily::remove_unused_layers() {
+  if (std::ranges::none_of(std::views::values(layers_), is_unused)) return;
   for (const LayerId layer_id : list_depth_first(layers_)) {
     LayerId& parent_id = layers_.at(layer_id).parent_id;
     if (parent_id != kNoLayer && is_unused(get_layer(parent_id))) {
@@ -122,27 +159,38 @@ void VolumeFamily::update_derived_state() {
   layer_ids_by_volume_.clear();
   volume_layers_.clear();
   zeroing_layers_.clear();
-  std::vector<LayerId> order = list_depth_first(layers_);
+  positions_.assign(layers_.empty() ? 0 : layers_.rbegin()->first + 1, {});
+  std::vector<const Layer*> layers_by_id(positions_.size());
+  for (const auto& [layer_id, layer] : layers_) layers_by_id[layer_id] = &layer;
+  const std::vector<LayerId> order = list_depth_first(layers_);
+  layer_ids_by_volume_.reserve(order.size());
+  uint16_t next_order = 0;
   for (const LayerId layer_id : order) {
-    Layer& layer = layers_.at(layer_id);
-    layer.depth = layer.parent_id == kNoLayer ? 0 : get_layer(layer.parent_id).depth + 1;
-    layer.merge_target_id = layer_id;
-    layer.readers.begin = volume_layers_.size();
+    const Layer& layer = *layers_by_id[layer_id];
+    LayerPosition& position = positions_[layer_id];
+    position.order = next_order++;
+    position.order_end = next_order;
+    position.merge_target_id = layer_id;
+    position.birth = layer.birth;
+    position.root_birth =
+        layer.parent_id == kNoLayer ? layer.birth : positions_[layer.parent_id].root_birth;
+    position.readers.begin = volume_layers_.size();
     if (layer.volume_id != 0) {
       volume_layers_.push_back(layer_id);
       layer_ids_by_volume_.emplace(layer.volume_id, layer_id);
     }
-    layer.readers.end = volume_layers_.size();
+    position.readers.end = volume_layers_.size();
     if (!layer.zeroed_ranges.empty()) zeroing_layers_.push_back(layer_id);
   }
   // In reverse order, a parent's last child comes first and makes the parent's readers final.
-  std::ranges::reverse(order);
-  for (const LayerId layer_id : order) {
-    const Layer& layer = get_layer(layer_id);
-    if (layer.parent_id == kNoLayer) continue;
-    Layer& parent = layers_.at(layer.parent_id);
-    parent.readers.end = std::max(parent.readers.end, layer.readers.end);
-    if (parent.readers == layer.readers) parent.merge_target_id = layer.merge_target_id;
+  for (const LayerId layer_id : std::views::reverse(order)) {
+    const LayerId parent_id = layers_by_id[layer_id]->parent_id;
+    if (parent_id == kNoLayer) continue;
+    const LayerPosition& position = positions_[layer_id];
+    LayerPosition& parent = positions_[parent_id];
+    parent.order_end = std::max(parent.order_end, position.order_end);
+    parent.readers.end = std::max(parent.readers.end, position.readers.end);
+    if (parent.readers == position.readers) parent.merge_target_id = position.merge_target_id;
   }
 }
 

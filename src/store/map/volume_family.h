@@ -1,8 +1,11 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/types.h"
@@ -36,12 +39,21 @@ struct Layer {
   // Sorted ranges in which the layer inherits nothing. A sweep turns them into ownership entries.
   std::vector<BlockInterval> zeroed_ranges;
   bool predates_sweep = false;  // The current sweep covers all of zeroed_ranges.
+  // TreeState::detach_count of the ownership tree when the layer was created. A subtree with a
+  // higher serial can have entries of the layer.
+  uint32_t birth = 0;
+};
 
-  // The remaining members are derived from the tree of layers.
-  uint32_t depth = 0;
-  VolumeInterval readers;  // The volumes of this layer and of its descendants.
+// What is derived from the tree of layers about one layer.
+struct LayerPosition {
+  // The layer's index in depth-first pre-order, and the index after that of its last descendant.
+  uint16_t order = 0;
+  uint16_t order_end = 0;
   // The deepest layer with the same readers. Entries move there when their chunk is next updated.
   LayerId merge_target_id = kNoLayer;
+  VolumeInterval readers;  // The volumes of this layer and of its descendants.
+  uint32_t birth = 0;
+  uint32_t root_birth = 0;  // Of its oldest ancestor.
 };
 
 // A pass over all of a family's ownership entries that frees the blocks that no volume reads.
@@ -55,11 +67,15 @@ class VolumeFamily {
  public:
   using LayerMap = absl::btree_map<LayerId, Layer>;
 
-  explicit VolumeFamily(VolumeId first_volume_id);
-  VolumeFamily(LayerMap layers, std::optional<Sweep> sweep);
+  VolumeFamily(VolumeId first_volume_id, uint32_t birth);
+  VolumeFamily(LayerMap layers, std::optional<Sweep> sweep, std::optional<uint64_t> used_blocks,
+               bool needs_recount);
 
   [[nodiscard]] const LayerMap& get_layers() const { return layers_; }
   [[nodiscard]] const Layer& get_layer(LayerId layer_id) const { return layers_.at(layer_id); }
+  [[nodiscard]] const LayerPosition& get_position(LayerId layer_id) const {
+    return positions_.at(layer_id);
+  }
   [[nodiscard]] LayerId get_volume_layer_id(VolumeId volume_id) const {
     return layer_ids_by_volume_.at(volume_id);
   }
@@ -68,7 +84,15 @@ class VolumeFamily {
   // Returns the layers that have zeroed_ranges.
   [[nodiscard]] const std::vector<LayerId>& get_zeroing_layers() const { return zeroing_layers_; }
   [[nodiscard]] const std::optional<Sweep>& get_sweep() const { return sweep_; }
+  // The data blocks in the ownership tree. Format version 1 did not record them.
+  [[nodiscard]] std::optional<uint64_t> get_used_blocks() const { return used_blocks_; }
+  // True if mapped_blocks can be too high, after changes to chunks whose entries were unreadable.
+  [[nodiscard]] bool needs_recount() const { return needs_recount_; }
 
+  // Sets Layer::birth for the layers that are added from now on.
+  void set_birth(uint32_t birth) { birth_ = birth; }
+  // Returns the volume's layer, after giving it a new one if it was born before min_birth.
+  LayerId renew_volume_layer(VolumeId volume_id, uint32_t min_birth);
   // source_id is in the family. target_id is not.
   void copy_volume(VolumeId target_id, VolumeId source_id);
   void delete_volume(VolumeId volume_id);
@@ -77,8 +101,15 @@ class VolumeFamily {
 
   void add_entry_count(LayerId layer_id, int64_t difference);
   void add_mapped_blocks(LayerId layer_id, int64_t difference);
+  void add_used_blocks(int64_t difference);
+  void require_recount() { needs_recount_ = true; }
+  // block_counts is in the order of get_volume_layers().
+  void finish_recount(std::span<const int64_t> block_counts);
+
+  void restart_sweep();
   void advance_sweep(uint64_t next_chunk) { sweep_->next_chunk = next_chunk; }
-  void finish_sweep();
+  // Keeps the zeroed ranges for which was_skipped holds.
+  void finish_sweep(absl::FunctionRef<bool(BlockInterval)> was_skipped);
 
  private:
   // The new layer has the same contents as its parent.
@@ -89,7 +120,11 @@ class VolumeFamily {
 
   LayerMap layers_;
   std::optional<Sweep> sweep_;
-  absl::btree_map<VolumeId, LayerId> layer_ids_by_volume_;
+  std::optional<uint64_t> used_blocks_ = 0;
+  bool needs_recount_ = false;
+  uint32_t birth_ = 0;
+  std::vector<LayerPosition> positions_;  // By layer ID.
+  absl::flat_hash_map<VolumeId, LayerId> layer_ids_by_volume_;
   std::vector<LayerId> volume_layers_;
   std::vector<LayerId> zeroing_layers_;
 };

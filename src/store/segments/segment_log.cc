@@ -99,6 +99,12 @@ bool SegmentLog::is_open(SegmentId segment_id) const {
   return std::ranges::count(open_segment_ids_, segment_id) != 0;
 }
 
+bool SegmentLog::is_committed(BlockAddress address) const {
+  const auto found = committed_segments_.find(get_segment_id(address));
+  return found != committed_segments_.end() &&
+         get_segment_offset(address) < found->second.end_offset;
+}
+
 bool SegmentLog::is_collectable(SegmentId segment_id) const {
   return segment_id < first_created_id_ &&
          std::ranges::count(initially_open_segment_ids_, segment_id) == 0;

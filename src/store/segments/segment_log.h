@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
+
 #include "store/stripes/segment_array.h"
 
 namespace pairstore {
@@ -29,6 +31,10 @@ struct SegmentUsage {
   uint32_t collected_offset = 0;
 
   [[nodiscard]] bool holds_data() const { return stream != LogStream::kMetadata; }
+  // Between transactions, only the pages of detached subtrees outlast their segment's collection.
+  [[nodiscard]] bool is_held_by_detached_pages() const {
+    return !holds_data() && live_blocks > 0 && collected_offset >= end_offset;
+  }
 };
 
 using SegmentTable = absl::btree_map<SegmentId, SegmentUsage>;
@@ -46,6 +52,10 @@ class SegmentLog {
   // Sets the committed state, whose segments the array has restored.
   void restore(SegmentTable segments, SegmentId next_segment_id);
 
+  // Between transactions: appends no more to the segment, so that it can be collected.
+  void close_segment(SegmentId segment_id) {
+    std::ranges::replace(open_segment_ids_, segment_id, SegmentId{0});
+  }
   // Segments that the transaction creates have the given width.
   void begin_transaction(SegmentWidth width);
   // Returns the removed segments, which the caller deletes from the array once no read uses them.
@@ -64,6 +74,8 @@ class SegmentLog {
   // Removes and returns the segments that hold no live block.
   SegmentTable remove_empty_segments();
 
+  // False for a block that the current transaction has appended.
+  [[nodiscard]] bool is_committed(BlockAddress address) const;
   // False for a segment that is open for appends or has appends of this transaction.
   [[nodiscard]] bool is_collectable(SegmentId segment_id) const;
   [[nodiscard]] uint32_t get_new_segment_capacity() const;

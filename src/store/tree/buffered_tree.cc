@@ -1,5 +1,9 @@
 #include "store/tree/buffered_tree.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include <ranges>
+
 #include "store/tree/tree_updater.h"
 
 namespace pairstore {
@@ -32,9 +36,9 @@ void BufferedTree::search_page(PathSearch& search, const TreePage& page) const {
 }
 
 Task<Status> BufferedTree::search_path(PathSearch& search, uint32_t min_level,
-                                       BlockAddress stop_address) const {
+                                       BlockAddress stop_address, bool stops_at_entry) const {
   while (search.page.pointer.address != 0 && search.page.pointer.address != stop_address &&
-         search.page.level >= min_level) {
+         search.page.level >= min_level && (!stops_at_entry || search.entries.empty())) {
     const CachePriority priority = options_.get_cache_priority(search.page.level);
     if (const TreePage* page = pages_.find_page(search.page.pointer.address, priority)) {
       search_page(search, *page);
@@ -60,16 +64,58 @@ EntryVector BufferedTree::get_pending_updates(KeyRange& range) const {
   return entries;
 }
 
+void BufferedTree::record_unreadable_page(const PathSearch& search) const {
+  if (unreadable_pages_ == nullptr) return;
+  uint32_t& level =
+      unreadable_pages_->try_emplace(search.range.begin, search.page.level).first->second;
+  level = std::min(level, search.page.level);
+}
+
+Task<uint32_t> BufferedTree::search_detached(PathSearch& search, ScanDepth depth,
+                                             Status& status) const {
+  for (const DetachedSubtree& subtree : std::views::reverse(state_.get_detached())) {
+    if (!subtree.range.overlaps(search.range)) continue;
+    const bool has_first_key = subtree.range.contains(search.range.begin);
+    search.range.end =
+        has_first_key ? std::min(search.range.end, subtree.range.end) : subtree.range.begin;
+    search.entries.resize(select_entries(search.entries, search.range).size());
+    if (!has_first_key) continue;
+    if (depth == ScanDepth::kAttachedPages) co_return subtree.serial;
+    search.page = subtree.root;
+    const Status search_status = co_await search_path(search, 0);
+    if (search_status) continue;
+    status = search_status;
+    co_return subtree.serial;
+  }
+  co_return 0;
+}
+
 Task<Result<EntryVector>> BufferedTree::scan(KeyRange range, size_t entry_limit) const {
-  EntryVector entries;
+  PartialScan scanned = co_await scan_readable(range, entry_limit);
+  if (!scanned.status) co_return forward_error(scanned.status);
+  co_return std::move(scanned.entries);
+}
+
+Task<BufferedTree::PartialScan> BufferedTree::scan_readable(KeyRange range, size_t entry_limit,
+                                                            ScanDepth depth) const {
+  PartialScan scanned;
+  EntryVector& entries = scanned.entries;
   while (range.begin < range.end) {
-    PathSearch search{.range = range, .page = root_};
+    PathSearch search{.range = range, .page = state_.root};
     const Status status = co_await search_path(search, 0);
-    if (!status) co_return forward_error(status);
+    uint32_t gap_serial = 0;
+    if (!status) {
+      record_unreadable_page(search);
+      scanned.status = status;
+      gap_serial = ScanGap::kAttached;
+    } else if (state_.detached) {
+      gap_serial = co_await search_detached(search, depth, scanned.status);
+    }
     if (EntryVector updates = get_pending_updates(search.range); !updates.empty()) {
       merge_older_entries(updates, select_entries(search.entries, search.range));
       search.entries = std::move(updates);
     }
+    if (gap_serial != 0) scanned.gaps.push_back({search.range, gap_serial});
     remove_tombstones(search.entries);
     if (entries.empty()) {
       entries = std::move(search.entries);
@@ -78,25 +124,46 @@ Task<Result<EntryVector>> BufferedTree::scan(KeyRange range, size_t entry_limit)
     }
     if (entries.size() >= entry_limit) {
       range.end = std::min(range.end, entries[entry_limit - 1].key.get_group_end());
-      entries.resize(select_entries(entries, {.end = range.end}).size());
+      entries.resize(std::ranges::lower_bound(entries, range.end, {}, &TreeEntry::key) -
+                     entries.begin());
     }
     range.begin = search.range.end;
   }
-  co_return entries;
+  co_return scanned;
 }
 
-Task<Result<std::optional<TreeEntry>>> BufferedTree::find_buffered_entry(TreeKey key) const {
-  KeyRange range{key, {key.high, key.low, key.index + 1}};
-  PathSearch search{range, get_pending_updates(range), root_};
-  const Status status = co_await search_path(search, 1);
-  if (!status) co_return forward_error(status);
+Task<Result<std::optional<TreeEntry>>> BufferedTree::search_key(TreeKey key, ScanDepth depth,
+                                                                uint32_t min_oldest_level) const {
+  absl::InlinedVector<TreeRoot, 2> roots{state_.root};
+  for (const DetachedSubtree& subtree : std::views::reverse(state_.get_detached())) {
+    if (depth == ScanDepth::kAllPages && subtree.range.contains(key)) roots.push_back(subtree.root);
+  }
+  KeyRange range{key, key.get_successor()};
+  PathSearch search{range, get_pending_updates(range)};
+  for (size_t index = 0; index < roots.size(); ++index) {
+    search.page = roots[index];
+    const uint32_t min_level = index + 1 == roots.size() ? min_oldest_level : 0;
+    const Status status = co_await search_path(search, min_level, 0, /*stops_at_entry=*/true);
+    if (!status && index == 0) record_unreadable_page(search);
+    if (!status) co_return forward_error(status);
+  }
   if (search.entries.empty()) co_return std::nullopt;
   co_return search.entries.front();
 }
 
+Task<Result<std::optional<TreeEntry>>> BufferedTree::find_entry(TreeKey key,
+                                                                ScanDepth depth) const {
+  return search_key(key, depth, 0);
+}
+
+Task<Result<std::optional<TreeEntry>>> BufferedTree::find_buffered_entry(TreeKey key) const {
+  return search_key(key, ScanDepth::kAllPages, 1);
+}
+
 Task<Status> BufferedTree::visit_pages(PageVisitor visitor) const {
   std::vector<TreeRoot> stack;
-  if (root_.pointer.address != 0) stack.push_back(root_);
+  if (state_.root.pointer.address != 0) stack.push_back(state_.root);
+  for (const DetachedSubtree& subtree : state_.get_detached()) stack.push_back(subtree.root);
   while (!stack.empty()) {
     const TreeRoot next = stack.back();
     stack.pop_back();
@@ -121,17 +188,24 @@ void BufferedTree::put(TreeEntry entry) {
 
 Task<Result<bool>> BufferedTree::relocate_page(TaggedBlock page) {
   const TreeKey key = get_tag_key(page.tag);
-  PathSearch search{.range = {key, key}, .page = root_};
+  PathSearch search{.range = {key, key}, .page = state_.root};
   const Status status = co_await search_path(search, 1, page.pointer.address);
-  if (!status) co_return forward_error(status);
+  if (!status) {
+    record_unreadable_page(search);
+    co_return forward_error(status);
+  }
   if (search.page.pointer.address != page.pointer.address) co_return false;
   uint32_t& level = pending_relocations_.try_emplace(key, search.page.level).first->second;
   level = std::min(level, search.page.level);
   co_return true;
 }
 
-Task<Status> BufferedTree::flush(TreeShape shape) {
-  TreeUpdater updater(pages_, options_, shape, on_replaced_);
+void BufferedTree::relocate_unreadable_pages() {
+  pending_relocations_.insert(unreadable_pages_->begin(), unreadable_pages_->end());
+}
+
+Task<Status> BufferedTree::flush(TreeShape shape, DetachPolicy detach_policy) {
+  TreeUpdater updater(pages_, options_, shape, detach_policy, state_, on_replaced_);
   TimeSlicer& slicer = pages_.get_slicer();
   while (!pending_updates_.empty() || !pending_relocations_.empty()) {
     EntryVector updates;
@@ -150,9 +224,8 @@ Task<Status> BufferedTree::flush(TreeShape shape) {
     }
 
     co_await slicer.reserve_time(kUpdateCopyCost * updates.size());
-    const Result<TreeRoot> root = co_await updater.update_tree(root_, updates, relocations);
-    if (!root) co_return forward_error(root);
-    root_ = *root;
+    const Status status = co_await updater.update_tree(updates, relocations);
+    if (!status) co_return status;
   }
   co_return Status();
 }

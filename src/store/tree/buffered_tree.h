@@ -16,18 +16,35 @@ class BufferedTree {
   using EntryHandler = std::function<void(const TreeEntry&)>;
   using PageVisitor = std::function<void(BlockAddress, const TreePage&)>;
 
-  BufferedTree(PageStore& pages, TreeOptions options, TreeRoot root)
-      : pages_(pages), options_(options), root_(root) {}
+  // The keys of the attached pages that could not be read, each with the page's level.
+  using UnreadablePages = absl::btree_map<TreeKey, uint32_t>;
 
-  [[nodiscard]] TreeRoot get_root() const { return root_; }
+  struct PartialScan {
+    EntryVector entries;
+    std::vector<ScanGap> gaps;  // Sorted and disjoint.
+    Status status;              // The error of the last page that could not be read.
+  };
+
+  enum class ScanDepth : uint8_t { kAllPages, kAttachedPages };
+
+  BufferedTree(PageStore& pages, TreeOptions options, TreeState state)
+      : pages_(pages), options_(options), state_(std::move(state)) {}
+
+  [[nodiscard]] const TreeState& get_state() const { return state_; }
   [[nodiscard]] size_t get_pending_update_count() const { return pending_updates_.size(); }
   [[nodiscard]] size_t get_pending_relocation_count() const { return pending_relocations_.size(); }
 
   // Returns the values in range. Stops at the end of a group once it has entry_limit of them.
   Task<Result<EntryVector>> scan(KeyRange range, size_t entry_limit = SIZE_MAX) const;
-  // Returns the newest value or tombstone of key that has not reached its leaf, and reads no leaf.
+  // The same as scan(), but continues after each page that is unreadable or beyond depth.
+  Task<PartialScan> scan_readable(KeyRange range, size_t entry_limit = SIZE_MAX,
+                                  ScanDepth depth = ScanDepth::kAllPages) const;
+  // Returns the newest value or tombstone of key. Reads no page below the one that has it.
+  Task<Result<std::optional<TreeEntry>>> find_entry(TreeKey key,
+                                                    ScanDepth depth = ScanDepth::kAllPages) const;
+  // The same as find_entry(), but does not read the leaf that has the oldest entry of key.
   Task<Result<std::optional<TreeEntry>>> find_buffered_entry(TreeKey key) const;
-  // Visits every page below the root, parents first.
+  // Visits every page of the tree and its detached subtrees, parents first.
   Task<Status> visit_pages(PageVisitor visitor) const;
 
   void put(TreeEntry entry);
@@ -36,7 +53,18 @@ class BufferedTree {
   Task<Result<bool>> relocate_page(TaggedBlock page);
   // Writes the pending updates and relocations, and changes the root. After a failure the object
   // must be discarded.
-  Task<Status> flush(TreeShape shape);
+  Task<Status> flush(TreeShape shape, DetachPolicy detach_policy = {});
+
+  // From now on, adds each attached page that a lookup cannot read to pages.
+  void track_unreadable_pages(UnreadablePages& pages) { unreadable_pages_ = &pages; }
+  // The next flush() detaches each of the tracked pages, or writes it again if it is readable.
+  void relocate_unreadable_pages();
+  // Turns up to page_limit readable pages of the detached subtrees into pending updates, and
+  // returns their key ranges. The entries for which is_obsolete holds are erased instead.
+  Task<std::vector<KeyRange>> reattach_pages(size_t page_limit,
+                                             std::function<bool(TreeKey)> is_obsolete);
+  // Returns whether reattach_pages() would make progress.
+  Task<bool> can_reattach_page() const;
 
   // The handler is called once for each value that an update replaces, when the two meet in a page.
   // That can be many flushes after the update.
@@ -54,9 +82,20 @@ class BufferedTree {
     TreeRoot page;        // The next page on the path to range.begin, or null below the leaf.
   };
 
+  // Continues a search through the detached subtrees at search.range.begin. Returns the serial of
+  // the one at which it stopped, with the error in status, or 0.
+  Task<uint32_t> search_detached(PathSearch& search, ScanDepth depth, Status& status) const;
+  Task<Result<std::optional<TreeEntry>>> search_key(TreeKey key, ScanDepth depth,
+                                                    uint32_t min_oldest_level) const;
+  void record_unreadable_page(const PathSearch& search) const;
+  // False if a newer subtree, which has to be merged first, overlaps the one at index.
+  [[nodiscard]] bool is_newest_detached(size_t index) const;
+  Task<bool> try_reattach_page(size_t index, const std::function<bool(TreeKey)>& is_obsolete);
+  void merge_older_entry(TreeEntry older, const std::optional<TreeEntry>& newer, bool is_obsolete);
   // Descends through the pages of min_level and above, and stops before a page at stop_address.
-  Task<Status> search_path(PathSearch& search, uint32_t min_level,
-                           BlockAddress stop_address = 0) const;
+  // With stops_at_entry, it also stops once search has an entry.
+  Task<Status> search_path(PathSearch& search, uint32_t min_level, BlockAddress stop_address = 0,
+                           bool stops_at_entry = false) const;
   void search_page(PathSearch& search, const TreePage& page) const;
   void merge_older_entries(EntryVector& entries, EntrySpan older) const;
   // Returns at most one page of entries, and reduces range.end if there are more.
@@ -64,7 +103,8 @@ class BufferedTree {
 
   PageStore& pages_;
   TreeOptions options_;
-  TreeRoot root_;
+  TreeState state_;
+  UnreadablePages* unreadable_pages_ = nullptr;
   absl::btree_map<TreeKey, PendingValue> pending_updates_;
   // The value is the lowest level that must be written on the key's path.
   absl::btree_map<TreeKey, uint32_t> pending_relocations_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/tree/page_store.h"
+#include "store/tree/tree_state.h"
 
 namespace pairstore {
 
@@ -10,6 +11,12 @@ struct TreeShape {
   size_t max_children = 32;
 
   [[nodiscard]] size_t get_max_buffered_entries() const { return max_leaf_entries - max_children; }
+};
+
+// Which unreadable pages a flush detaches. For any other it fails.
+struct DetachPolicy {
+  uint32_t max_level = std::numeric_limits<uint32_t>::max();
+  TreeKey key_limit = KeyRange().end;  // Above every key of the tree.
 };
 
 struct TreeOptions {

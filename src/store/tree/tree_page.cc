@@ -6,6 +6,7 @@ namespace pairstore {
 
 EntryVector merge_entries(EntrySpan newer, EntrySpan older, MergeRule rule,
                           ReplacementHandler on_replaced) {
+  if (newer.empty()) return {older.begin(), older.end()};
   EntryVector merged;
   merged.reserve(newer.size() + older.size());
   auto next_older = older.begin();
@@ -28,6 +29,7 @@ void remove_tombstones(EntryVector& entries) {
 
 EntrySpan select_entries(EntrySpan entries, KeyRange range) {
   const auto first = std::ranges::lower_bound(entries, range.begin, {}, &TreeEntry::key);
+  if (first == entries.end() || entries.back().key < range.end) return {first, entries.end()};
   const auto last = std::find_if(first, entries.end(),
                                  [&](const TreeEntry& entry) { return entry.key >= range.end; });
   return {first, last};

@@ -19,12 +19,18 @@ struct TreeKey {
   auto operator<=>(const TreeKey&) const = default;
 
   [[nodiscard]] TreeKey get_group_end() const { return {high, low, kEnd}; }
+  [[nodiscard]] TreeKey get_successor() const { return {high, low, index + 1}; }
 };
 
 // Half-open. The default range covers all keys.
 struct KeyRange {
   TreeKey begin;
   TreeKey end{TreeKey::kEnd, TreeKey::kEnd, TreeKey::kEnd};
+
+  [[nodiscard]] bool contains(TreeKey key) const { return begin <= key && key < end; }
+  [[nodiscard]] bool overlaps(KeyRange other) const {
+    return begin < other.end && other.begin < end;
+  }
 };
 
 // A key with its value, a tombstone, or the lower bound and the pointer of a child page.

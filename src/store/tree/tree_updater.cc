@@ -8,6 +8,8 @@
 namespace pairstore {
 namespace {
 
+// Each lookup searches the list of detached subtrees, and each manifest stores it.
+constexpr size_t kMaxDetachedSubtreeCount = 8192;
 constexpr Duration kPageLoadCost(1000);
 constexpr Duration kPageWriteCost(2000);
 constexpr Duration kBufferUpdateCost(5);
@@ -25,54 +27,81 @@ SharedPage build_page(uint32_t level, EntrySpan children, EntrySpan entries) {
 
 }  // namespace
 
-Task<Result<TreeRoot>> TreeUpdater::update_tree(TreeRoot root, EntrySpan updates,
-                                                EntrySpan relocations) {
-  const TreeEntry reference = make_pointer_entry({}, root.pointer);
-  Result<Node> node = co_await update_subtree(reference, root.level, updates, relocations);
+Task<Status> TreeUpdater::update_tree(EntrySpan updates, EntrySpan relocations) {
+  const TreeEntry reference = make_pointer_entry({}, state_.root.pointer);
+  const TreeKey key_limit = detach_policy_.key_limit;
+  Result<Node> node =
+      co_await update_subtree(reference, key_limit, state_.root.level, updates, relocations);
   while (node && node->children.size() == 1) {
     record_probe("store.tree_level_removed");
     const Node parent = std::move(*node);
-    node = co_await update_subtree(parent.children.front(), parent.level - 1, parent.entries, {});
+    node = co_await update_subtree(parent.children.front(), key_limit, parent.level - 1,
+                                   parent.entries, {});
   }
   if (!node) co_return forward_error(node);
   while (true) {
     EntryVector references;
     const Status status = co_await write_node(*node, references);
-    if (!status) co_return forward_error(status);
-    if (references.empty()) co_return TreeRoot();
-    if (references.size() == 1) co_return TreeRoot{references.front().get_pointer(), node->level};
+    if (!status) co_return status;
+    if (references.size() <= 1) {
+      state_.root =
+          references.empty() ? TreeRoot() : TreeRoot{references.front().get_pointer(), node->level};
+      co_return status;
+    }
     record_probe("store.tree_level_added");
     node = Node{.level = node->level + 1, .children = std::move(references)};
   }
 }
 
-Task<Result<TreeUpdater::Node>> TreeUpdater::load_node(TreeEntry reference, uint32_t level,
-                                                       EntrySpan updates) {
+bool TreeUpdater::try_detach_page(TreeRoot page, KeyRange range) {
+  DetachedSubtrees subtrees(state_.get_detached().begin(), state_.get_detached().end());
+  if (page.level > detach_policy_.max_level || subtrees.size() >= kMaxDetachedSubtreeCount ||
+      is_mutation_enabled("map-page-detachment")) {
+    return false;
+  }
+  record_probe("store.page_detached");
+  subtrees.push_back({range, page, ++state_.detach_count});
+  state_.set_detached(std::move(subtrees));
+  return true;
+}
+
+void TreeUpdater::remove_unneeded_tombstones(EntryVector& entries) const {
+  std::erase_if(entries, [this](const TreeEntry& entry) {
+    return entry.is_tombstone() &&
+           state_.find_detach_serial({entry.key, entry.key.get_successor()}) == 0;
+  });
+}
+
+Task<Result<TreeUpdater::Node>> TreeUpdater::load_node(TreeEntry reference, TreeKey upper_bound,
+                                                       uint32_t level, EntrySpan updates) {
   Result<SharedPage> page;
   if (reference.value != 0) {
     page = co_await pages_.load_page(reference.get_pointer(), options_.get_cache_priority(level));
-    if (!page) co_return forward_error(page);
-    pages_.free_page(reference.value);
-  } else {
-    page = build_page(level, {}, {});
+    if (page) {
+      pages_.free_page(reference.value);
+    } else if (!try_detach_page({reference.get_pointer(), level}, {reference.key, upper_bound})) {
+      co_return forward_error(page);
+    }
   }
+  if (!page || !*page) page = build_page(level, {}, {});
   TimeSlicer& slicer = pages_.get_slicer();
   co_await slicer.reserve_time(kPageLoadCost +
                                (level == 0 ? kLeafUpdateCost : kBufferUpdateCost) * updates.size());
 
   const EntrySpan children = (*page)->get_children();
-  Node node{level, reference.key, EntryVector(children.begin(), children.end()),
+  Node node{level, reference.key, upper_bound, EntryVector(children.begin(), children.end()),
             merge_entries(updates, (*page)->get_entries(), options_.merge_rule, on_replaced_)};
-  if (level == 0) remove_tombstones(node.entries);
+  if (level == 0) remove_unneeded_tombstones(node.entries);
   // The lower bound of a page decreases, without a write, when its left sibling is removed.
   if (!children.empty()) node.children.front().key = node.lower_bound;
   co_return node;
 }
 
-Task<Result<TreeUpdater::Node>> TreeUpdater::update_subtree(TreeEntry reference, uint32_t level,
+Task<Result<TreeUpdater::Node>> TreeUpdater::update_subtree(TreeEntry reference,
+                                                            TreeKey upper_bound, uint32_t level,
                                                             EntrySpan updates,
                                                             EntrySpan relocations) {
-  Result<Node> node = co_await load_node(reference, level, updates);
+  Result<Node> node = co_await load_node(reference, upper_bound, level, updates);
   if (node && level > 0) {
     const Status status = co_await flush_buffer(*node, relocations);
     if (!status) co_return forward_error(status);
@@ -113,13 +142,16 @@ Task<Status> TreeUpdater::flush_buffer(Node& node, EntrySpan relocations) {
   if (std::ranges::none_of(plan, &ChildWork::is_selected)) co_return Status();
   record_probe("store.tree_buffer_flushed");
 
+  const auto get_upper_bound = [&node](size_t index) {
+    return index + 1 < node.children.size() ? node.children[index + 1].key : node.upper_bound;
+  };
   std::vector<Task<Result<Node>>> tasks;
   EntryVector buffered_entries;
   for (size_t index = 0; index < plan.size(); ++index) {
     const ChildWork& work = plan[index];
     if (work.is_selected) {
-      tasks.push_back(
-          update_subtree(node.children[index], node.level - 1, work.updates, work.relocations));
+      tasks.push_back(update_subtree(node.children[index], get_upper_bound(index), node.level - 1,
+                                     work.updates, work.relocations));
     } else {
       buffered_entries.insert(buffered_entries.end(), work.updates.begin(), work.updates.end());
     }
@@ -132,7 +164,7 @@ Task<Status> TreeUpdater::flush_buffer(Node& node, EntrySpan relocations) {
   children.reserve(plan.size());
   auto next_updated = updated_nodes->begin();
   for (size_t index = 0; index < plan.size(); ++index) {
-    Child& child = children.emplace_back(node.children[index]);
+    Child& child = children.emplace_back(node.children[index], get_upper_bound(index));
     if (plan[index].is_selected) child.node = std::move(*next_updated++);
   }
   co_return co_await replace_children(node, std::move(children));
@@ -185,13 +217,16 @@ Task<Status> TreeUpdater::merge_siblings(Child& left, Child& right, uint32_t lev
   const std::array<Child*, 2> siblings{&left, &right};
   for (Child* sibling : siblings) {
     if (sibling->node) continue;
-    Result<Node> loaded = co_await load_node(sibling->reference, level, {});
+    Result<Node> loaded = co_await load_node(sibling->reference, sibling->upper_bound, level, {});
     if (!loaded) co_return forward_error(loaded);
     sibling->node = std::move(*loaded);
   }
   std::ranges::copy(right.node->children, std::back_inserter(left.node->children));
   std::ranges::copy(right.node->entries, std::back_inserter(left.node->entries));
+  left.node->upper_bound = right.node->upper_bound;
   if (level == 0) co_return Status();
+  // The left sibling has no children if its page was detached.
+  if (!left.node->children.empty()) left.node->children.front().key = left.node->lower_bound;
   co_return co_await flush_buffer(*left.node, {});
 }
 

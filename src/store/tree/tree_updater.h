@@ -7,19 +7,25 @@ namespace pairstore {
 // Applies sorted updates to a BufferedTree's pages. It writes new pages and frees the old ones.
 class TreeUpdater {
  public:
-  TreeUpdater(PageStore& pages, TreeOptions options, TreeShape shape,
-              ReplacementHandler on_replaced)
-      : pages_(pages), options_(options), shape_(shape), on_replaced_(on_replaced) {}
+  TreeUpdater(PageStore& pages, TreeOptions options, TreeShape shape, DetachPolicy detach_policy,
+              TreeState& state, ReplacementHandler on_replaced)
+      : pages_(pages),
+        options_(options),
+        shape_(shape),
+        detach_policy_(detach_policy),
+        state_(state),
+        on_replaced_(on_replaced) {}
 
   // For each of the relocations, the pages on the path to its key are written again, down to the
   // level that is its value. Both spans must stay valid until the task ends.
-  Task<Result<TreeRoot>> update_tree(TreeRoot root, EntrySpan updates, EntrySpan relocations);
+  Task<Status> update_tree(EntrySpan updates, EntrySpan relocations);
 
  private:
   // The contents of a page that is being changed. It can be larger than a page.
   struct Node {
     uint32_t level = 0;
     TreeKey lower_bound;
+    TreeKey upper_bound;
     EntryVector children;
     EntryVector entries;
   };
@@ -27,6 +33,7 @@ class TreeUpdater {
   // A child is either unchanged, or loaded into `node` with its page freed.
   struct Child {
     TreeEntry reference;
+    TreeKey upper_bound;
     std::optional<Node> node;
   };
 
@@ -37,10 +44,14 @@ class TreeUpdater {
     bool is_selected = false;
   };
 
-  // Frees the page. A null reference yields an empty node.
-  Task<Result<Node>> load_node(TreeEntry reference, uint32_t level, EntrySpan updates);
-  Task<Result<Node>> update_subtree(TreeEntry reference, uint32_t level, EntrySpan updates,
-                                    EntrySpan relocations);
+  // Frees the page, or detaches it. A null reference or a detached page yields only the updates.
+  Task<Result<Node>> load_node(TreeEntry reference, TreeKey upper_bound, uint32_t level,
+                               EntrySpan updates);
+  // Returns false if the policy or the limit on detached subtrees forbids it.
+  bool try_detach_page(TreeRoot page, KeyRange range);
+  void remove_unneeded_tombstones(EntryVector& entries) const;
+  Task<Result<Node>> update_subtree(TreeEntry reference, TreeKey upper_bound, uint32_t level,
+                                    EntrySpan updates, EntrySpan relocations);
   // Moves buffered entries to the children until the rest fits in a page.
   Task<Status> flush_buffer(Node& node, EntrySpan relocations);
   [[nodiscard]] std::vector<ChildWork> plan_flush(const Node& node, EntrySpan relocations) const;
@@ -55,6 +66,8 @@ class TreeUpdater {
   PageStore& pages_;
   TreeOptions options_;
   TreeShape shape_;
+  DetachPolicy detach_policy_;
+  TreeState& state_;
   ReplacementHandler on_replaced_;
 };
 

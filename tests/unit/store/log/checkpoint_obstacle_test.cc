@@ -43,18 +43,11 @@ TEST_F(CheckpointObstacleTest, FailingWritesAreReportedOnlyIfTheyPersist) {
   expect_successful_checkpoint();
 }
 
-TEST_F(CheckpointObstacleTest, DamagedMapPageIsReportedUntilItIsReadable) {
+TEST_F(CheckpointObstacleTest, DamagedMapPagesAreNoObstacle) {
   write_blocks(list_blocks({1, 0, kCapacityBlocks}));
   reopen_store();
-  std::map<DiskAddress, MemoryDiskArray::DiskImage> images;
-  for (const DiskAddress address : disks_.list_disks()) {
-    images[address] = disks_.get_disk_image(address);
-    disks_.set_disk_image(address, {});
-  }
+  for (const DiskAddress address : disks_.list_disks()) disks_.set_disk_image(address, {});
   start_checkpoint();
-  bed_.run_for(5s);
-  EXPECT_THAT(store_->get_checkpoint_obstacle(), testing::HasSubstr("damaged"));
-  for (const auto& [address, image] : images) disks_.set_disk_image(address, image);
   expect_successful_checkpoint();
 }
 

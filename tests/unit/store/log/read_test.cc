@@ -101,11 +101,12 @@ TEST_F(LogStoreReadTest, LostBlockFailsAloneAndSurvivesGarbageCollectionAsAnErro
   write_blocks(list_blocks({1, 7, 100}));
   write_blocks(list_blocks({1, 0, 4}));
   overwrite_randomly({1, 10, kCapacityBlocks - 10}, 200);
-  EXPECT_EQ(read_range({1, 5, 1}).error().code, ErrorCode::kIoError);
+  EXPECT_EQ(read_range({1, 5, 1}).error().code, ErrorCode::kCorruption);
   EXPECT_EQ(count_unreadable_blocks(kRange), 1);
   EXPECT_THAT(bed_.run_task(store_->verify_contents()), Contains(HasSubstr("offset 20480")));
 
   write_blocks({{1, 5}});
+  ASSERT_TRUE(bed_.run_until([this] { return store_->get_loss_report()->ranges.empty(); }));
   expect_consistent_store();
 }
 

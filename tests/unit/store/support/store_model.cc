@@ -39,7 +39,8 @@ std::unique_ptr<OwnedBatch> StoreModel::apply_random_batch(std::mt19937_64& rand
   for (const auto& key : written_blocks) {
     const uint64_t value = values_[key] = random() % 300 == 0 ? kUnreadableValue : random();
     const std::byte* data = owned->blocks.emplace_back(make_test_block(value)).data();
-    batch.writes.push_back({key.first, key.second, value == kUnreadableValue ? nullptr : data});
+    batch.writes.push_back({key.first, key.second, data});
+    if (value == kUnreadableValue) batch.writes.back().lost_sectors = kAllSectors;
   }
 
   metadata_.resize(random() % (3 * kBlockSize));

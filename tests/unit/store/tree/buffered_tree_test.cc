@@ -90,7 +90,7 @@ TEST_P(BufferedTreeTest, MatchesAnOrderedMap) {
     ASSERT_TRUE(bed_.run_task(tree_.flush(kShape)));
     expect_scan_matches({choose_key(), choose_key()}, 1 + (random_() % 100));
     expect_no_leak();
-    max_level = std::max(max_level, tree_.get_root().level);
+    max_level = std::max(max_level, tree_.get_state().root.level);
   }
   EXPECT_GE(max_level, 3);
 }
@@ -102,7 +102,7 @@ TEST_P(BufferedTreeTest, ShrinksWhenItsKeysAreErased) {
   ASSERT_TRUE(bed_.run_task(tree_.flush(kShape)));
   expect_scan_matches({}, SIZE_MAX);
   expect_no_leak();
-  EXPECT_LE(tree_.get_root().level, 1);
+  EXPECT_LE(tree_.get_state().root.level, 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BufferedTreeTest, testing::Range<uint64_t>(0, 4));

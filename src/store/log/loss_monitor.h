@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "runtime/condition.h"
+#include "store/map/block_lookup.h"
+
+namespace pairstore {
+
+// What may be unreadable. Each manifest stores it, so that the next owner knows the same losses.
+struct DamageSuspects {
+  absl::btree_map<TreeKey, BlockMask> blocks;  // By chunk key. Any version of them.
+  IntervalSet addresses;        // Of lost rows, until a scan of the map has found their blocks.
+  bool needs_map_scan = false;  // For those blocks, for unreadable pages and for kDestroyedBlock.
+  bool has_overflowed = false;  // A block did not fit into `blocks`.
+};
+
+// Keeps the LossReport current. It changes nothing on the disks: it reads the suspects again and
+// again, and forgets each one that no volume fails to read, whether it has returned or has been
+// overwritten.
+class LossMonitor {
+ public:
+  struct Dependencies {
+    StoreEnvironment& environment;
+    PageStore& pages;
+    // Returns the last confirmed map. Holding it delays the next checkpoint.
+    std::function<std::shared_ptr<const BlockMapState>()> get_map;
+    // Something that a checkpoint could not read is readable now, or is no longer needed.
+    Callback<> on_recovery;
+  };
+
+  explicit LossMonitor(Dependencies dependencies);
+
+  void start_tasks(DamageSuspects suspects);
+  void add_suspect_blocks(FamilyId family_id, BlockInterval blocks);
+  // The block stays a suspect at least until a survey of the next confirmed map.
+  void add_transaction_suspect(TreeKey location_key);
+  void add_suspect_addresses(BlockAddress begin, BlockAddress end);
+  void handle_confirmation();
+
+  [[nodiscard]] DamageSuspects get_suspects() const;
+  [[nodiscard]] std::shared_ptr<const LossReport> get_report() const { return report_; }
+
+ private:
+  using MaskMap = absl::btree_map<TreeKey, BlockMask>;
+  using SectorSets = std::map<std::pair<VolumeId, LostRange::Cause>, IntervalSet>;
+  using ReadResults = absl::flat_hash_map<BlockAddress, bool>;
+
+  // Keys below an attached page that is unreadable.
+  struct PageGap {
+    bool is_ownership_page;
+    KeyRange range;
+  };
+
+  void add_suspect_mask(TreeKey chunk_key, BlockMask mask);
+  void request_map_scan();
+  [[nodiscard]] bool has_survey_work() const;
+  [[nodiscard]] std::vector<KeyRange> list_gap_ranges() const;
+
+  Task<> run_surveys();
+  Task<> survey_page_gaps(SectorSets& losses);
+  Task<> survey_key_range(KeyRange keys, SectorSets& losses);
+  Task<> survey_blocks(SectorSets& losses);
+  // Returns the blocks in mask of which at least one volume cannot read every sector.
+  Task<BlockMask> survey_chunk(ChunkId chunk, BlockMask mask, SectorSets& losses);
+  // Returns false if a sector of the block is lost.
+  Task<bool> survey_block(const BlockMapState& map, BlockRange block, BlockPointer pointer,
+                          ReadResults& read_results, SectorSets& losses);
+  Task<bool> can_reattach_page();
+  void publish_report(const SectorSets& losses);
+
+  Task<> run_map_scans();
+  Task<> scan_tree(bool is_ownership_tree, const IntervalSet& addresses,
+                   std::vector<PageGap>& gaps);
+
+  Dependencies dependencies_;
+  DamageSuspects suspects_;
+  MaskMap transaction_suspects_;
+  MaskMap new_suspects_;  // Added during the current survey, which must not remove them.
+  std::vector<PageGap> page_gaps_;
+  std::optional<IntervalSet> scanned_addresses_;  // Present while a scan runs.
+  bool has_recovered_ = false;                    // In the current survey.
+  std::shared_ptr<const LossReport> report_ = std::make_shared<LossReport>();
+  Condition condition_;
+  Task<> survey_task_;
+  Task<> scan_task_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,206 @@
+#include "store/log/map_encoding.h"
+
+namespace pairstore {
+namespace {
+
+// Version 1 did not record its highest slot, and could not handle a chunk with this many versions.
+constexpr Slot kVersion1SlotLimit = 32'768;
+
+struct DetachedRecord {
+  KeyRange range;
+  BlockAddress address;
+  uint32_t checksum;
+  uint16_t level;
+  uint16_t reserved;
+  uint64_t serial;
+};
+static_assert(FixedLayout<DetachedRecord> && sizeof(DetachedRecord) == 48);
+
+struct PartialBlockRecord {
+  TreeKey key;
+  PartialBlock block;
+};
+static_assert(FixedLayout<PartialBlockRecord> && sizeof(PartialBlockRecord) == 20);
+
+struct SuspectRecord {
+  FamilyId family_id;
+  uint32_t chunk_index;
+  BlockMask mask;
+};
+static_assert(FixedLayout<SuspectRecord> && sizeof(SuspectRecord) == 16);
+
+template <FixedLayout Record>
+void append_record(const Record& record, std::string& records) {
+  records.append(view_as_text(view_struct_bytes(record)));
+}
+
+template <FixedLayout Record>
+std::vector<Record> split_records(std::string_view records) {
+  std::vector<Record> list;
+  ByteSpan input = view_as_bytes(records);
+  while (const std::optional<Record> record = consume_struct<Record>(input))
+    list.push_back(*record);
+  return list;
+}
+
+void encode_tree(const TreeState& tree, proto::StoreManifest::Tree& message) {
+  message.set_address(tree.root.pointer.address);
+  message.set_checksum(tree.root.pointer.checksum);
+  message.set_level(tree.root.level);
+  message.set_detach_count(tree.detach_count);
+  for (const auto& [range, root, serial] : tree.get_detached()) {
+    append_record(DetachedRecord{range, root.pointer.address, root.pointer.checksum,
+                                 static_cast<uint16_t>(root.level), 0, serial},
+                  *message.mutable_detached_records());
+  }
+}
+
+TreeState decode_tree(const proto::StoreManifest::Tree& message) {
+  TreeState tree{{{message.address(), message.checksum()}, message.level()},
+                 message.detach_count()};
+  DetachedSubtrees subtrees;
+  for (const DetachedRecord& record : split_records<DetachedRecord>(message.detached_records())) {
+    subtrees.push_back({record.range,
+                        {{record.address, record.checksum}, record.level},
+                        static_cast<uint32_t>(record.serial)});
+  }
+  tree.set_detached(std::move(subtrees));
+  return tree;
+}
+
+void encode_family(const VolumeFamily& family, proto::StoreManifest::Family& message) {
+  for (const auto& [layer_id, layer] : family.get_layers()) {
+    proto::StoreManifest::Layer& encoded = *message.add_layers();
+    encoded.set_layer_id(layer_id);
+    encoded.set_parent_id(layer.parent_id);
+    encoded.set_volume_id(layer.volume_id);
+    encoded.set_mapped_blocks(layer.mapped_blocks);
+    encoded.set_entry_count(layer.entry_count);
+    encoded.set_predates_sweep(layer.predates_sweep);
+    encoded.set_birth(layer.birth);
+    for (const BlockInterval& range : layer.zeroed_ranges) {
+      encoded.add_zeroed_range_bounds(range.begin);
+      encoded.add_zeroed_range_bounds(range.end);
+    }
+  }
+  if (const auto used_blocks = family.get_used_blocks()) message.set_used_blocks(*used_blocks);
+  message.set_needs_recount(family.needs_recount());
+  if (const std::optional<Sweep>& sweep = family.get_sweep()) {
+    message.mutable_sweep()->set_next_chunk(sweep->next_chunk);
+    message.mutable_sweep()->set_must_repeat(sweep->must_repeat);
+  }
+}
+
+VolumeFamily decode_family(const proto::StoreManifest::Family& message) {
+  VolumeFamily::LayerMap layers;
+  for (const proto::StoreManifest::Layer& encoded : message.layers()) {
+    Layer& layer = layers[encoded.layer_id()];
+    layer.parent_id = encoded.parent_id();
+    layer.volume_id = encoded.volume_id();
+    layer.mapped_blocks = encoded.mapped_blocks();
+    layer.entry_count = encoded.entry_count();
+    layer.predates_sweep = encoded.predates_sweep();
+    layer.birth = encoded.birth();
+    const auto& bounds = encoded.zeroed_range_bounds();
+    for (int index = 0; index + 1 < bounds.size(); index += 2) {
+      layer.zeroed_ranges.push_back({bounds[index], bounds[index + 1]});
+    }
+  }
+  std::optional<Sweep> sweep;
+  if (message.has_sweep()) sweep = {message.sweep().next_chunk(), message.sweep().must_repeat()};
+  std::optional<uint64_t> used_blocks;
+  if (message.has_used_blocks()) used_blocks = message.used_blocks();
+  return {std::move(layers), sweep, used_blocks, message.needs_recount()};
+}
+
+}  // namespace
+
+void encode_block_map(const BlockMapState& map, proto::StoreManifest& manifest) {
+  encode_tree(map.ownership_tree, *manifest.mutable_ownership_tree());
+  encode_tree(map.location_tree, *manifest.mutable_location_tree());
+  encode_tree(map.dead_block_tree, *manifest.mutable_dead_block_tree());
+  manifest.set_used_blocks(map.used_blocks);
+  manifest.set_next_family_id(map.next_family_id);
+  for (const auto& [family_id, family] : map.families) {
+    proto::StoreManifest::Family& encoded = *manifest.add_families();
+    encoded.set_family_id(family_id);
+    encode_family(*family, encoded);
+  }
+  for (const auto& [family_id, purge] : map.purges) {
+    proto::StoreManifest::Purge& encoded = *manifest.add_purges();
+    encoded.set_family_id(family_id);
+    encoded.set_next_chunk(purge.next_chunk);
+    encoded.set_counts_blocks(purge.counts_blocks);
+  }
+  for (const auto& [key, block] : map.partial_blocks.blocks) {
+    append_record(PartialBlockRecord{key, block}, *manifest.mutable_partial_block_records());
+  }
+  for (const TreeKey key : map.partial_blocks.retained_keys) {
+    append_record(key, *manifest.mutable_retained_keys());
+  }
+  manifest.set_slot_limit(map.slot_limit);
+  manifest.set_detached_slot_limit(map.detached_slot_limit);
+}
+
+BlockMapState decode_block_map(const proto::StoreManifest& manifest) {
+  BlockMapState map{decode_tree(manifest.ownership_tree()), decode_tree(manifest.location_tree()),
+                    decode_tree(manifest.dead_block_tree()), manifest.used_blocks(),
+                    manifest.next_family_id()};
+  for (const proto::StoreManifest::Family& encoded : manifest.families()) {
+    auto family = std::make_shared<const VolumeFamily>(decode_family(encoded));
+    for (const LayerId layer_id : family->get_volume_layers()) {
+      map.family_ids[family->get_layer(layer_id).volume_id] = encoded.family_id();
+    }
+    map.families[encoded.family_id()] = std::move(family);
+  }
+  for (const proto::StoreManifest::Purge& encoded : manifest.purges()) {
+    map.purges[encoded.family_id()] = {encoded.next_chunk(), encoded.counts_blocks()};
+  }
+  for (const auto& record : split_records<PartialBlockRecord>(manifest.partial_block_records())) {
+    map.partial_blocks.blocks.emplace(record.key, record.block);
+  }
+  for (const TreeKey key : split_records<TreeKey>(manifest.retained_keys())) {
+    map.partial_blocks.retained_keys.insert(key);
+  }
+  map.slot_limit = manifest.slot_limit();
+  map.detached_slot_limit = manifest.detached_slot_limit();
+  return map;
+}
+
+void encode_suspects(const DamageSuspects& suspects, proto::StoreManifest::Suspects& message) {
+  for (const auto& [key, mask] : suspects.blocks) {
+    append_record(SuspectRecord{key.high, key.low, mask}, *message.mutable_block_records());
+  }
+  for (const auto& [begin, end] : suspects.addresses.get_intervals()) {
+    message.add_address_bounds(begin);
+    message.add_address_bounds(end);
+  }
+  message.set_needs_map_scan(suspects.needs_map_scan);
+  message.set_has_overflowed(suspects.has_overflowed);
+}
+
+DamageSuspects decode_suspects(const proto::StoreManifest::Suspects& message) {
+  DamageSuspects suspects{.needs_map_scan = message.needs_map_scan(),
+                          .has_overflowed = message.has_overflowed()};
+  for (const SuspectRecord& record : split_records<SuspectRecord>(message.block_records())) {
+    suspects.blocks[ChunkId{record.family_id, record.chunk_index}.get_key()] = record.mask;
+  }
+  const auto& bounds = message.address_bounds();
+  for (int index = 0; index + 1 < bounds.size(); index += 2) {
+    suspects.addresses.add_interval(bounds[index], bounds[index + 1]);
+  }
+  return suspects;
+}
+
+void upgrade_manifest(proto::StoreManifest& manifest) {
+  manifest.set_slot_limit(kVersion1SlotLimit);
+  // Only the location tree knows the blocks that version 1 has replaced with kDestroyedBlock.
+  manifest.mutable_suspects()->set_needs_map_scan(true);
+  for (proto::StoreManifest::Family& family : *manifest.mutable_families()) {
+    if (family.layers_size() == 1 && !family.has_sweep()) {
+      family.set_used_blocks(family.layers(0).mapped_blocks());
+    }
+  }
+}
+
+}  // namespace pairstore

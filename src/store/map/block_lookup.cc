@@ -1,0 +1,126 @@
+#include "store/map/block_lookup.h"
+
+namespace pairstore {
+namespace {
+
+// The view omits the layers that were born at birth_limit or later.
+Task<ChunkView> load_view(PageStore& pages, const BlockMapState& state, ChunkId chunk,
+                          VolumeId volume_id, uint32_t birth_limit, ChunkViewCache* cache) {
+  const uint64_t checkpoint_number = cache != nullptr ? cache->get_checkpoint_number() : 0;
+  const BufferedTree owners(pages, kOwnershipTree, state.ownership_tree);
+  const BufferedTree::PartialScan scanned = co_await owners.scan_readable(chunk.get_key_range());
+  const VolumeFamily& family = *state.families.at(chunk.family_id);
+  ChunkOwnership ownership(family, scanned.entries, find_min_birth(scanned.gaps, chunk));
+  ownership.add_deferred_holes(chunk.chunk_index);
+  ChunkView view = ownership.get_view(family.get_volume_layer_id(volume_id), birth_limit);
+  if (cache != nullptr && scanned.entries.size() >= ChunkViewCache::kMinEntryCount &&
+      view.unknown_mask == 0 && cache->get_checkpoint_number() == checkpoint_number) {
+    cache->insert_view(volume_id, chunk.chunk_index, view);
+  }
+  co_return view;
+}
+
+// Stores the pointer of each of the blocks at its index minus first_block, if it is readable.
+Task<> load_pointers(const BufferedTree& locations, const PartialBlockTable& partial_blocks,
+                     ChunkId chunk, OwnedBlocks blocks, uint64_t first_block,
+                     std::span<BlockPointer> pointers) {
+  const KeyRange keys{chunk.get_location_key(blocks.slot, std::countr_zero(blocks.mask)),
+                      chunk.get_location_key(blocks.slot, std::bit_width(blocks.mask))};
+  const BufferedTree::PartialScan scanned = co_await locations.scan_readable(keys);
+  for (const TreeEntry& entry : scanned.entries) {
+    const uint64_t block_index = get_location_block_index(entry.key);
+    if ((blocks.mask & get_block_bit(block_index)) == 0) continue;
+    pointers[block_index - first_block] = entry.get_pointer();
+  }
+  if (!partial_blocks.has_blocks_in(keys)) co_return;
+  for_each_bit(blocks.mask, [&](uint32_t bit_index) {
+    const TreeKey key = chunk.get_location_key(blocks.slot, bit_index);
+    if (partial_blocks.find_block(key) == nullptr) return;
+    pointers[get_location_block_index(key) - first_block] = kPartialBlock;
+  });
+}
+
+Task<> load_chunk_pointers(PageStore& pages, const BlockMapState& state, ChunkId chunk,
+                           BlockRange range, ChunkViewCache* cache,
+                           std::span<BlockPointer> pointers) {
+  const ChunkView* view =
+      cache != nullptr ? cache->find_view(range.volume_id, chunk.chunk_index) : nullptr;
+  ChunkView loaded_view;
+  if (view == nullptr) {
+    loaded_view = co_await load_view(pages, state, chunk, range.volume_id, UINT32_MAX, cache);
+    view = &loaded_view;
+  }
+  const BlockMask range_mask = get_interval_mask(get_block_interval(range), chunk.chunk_index);
+  const BufferedTree locations(pages, kLocationTree, state.location_tree);
+  const auto mark_unmapped = [&](uint32_t bit_index) {
+    pointers[(chunk.chunk_index * kBlocksPerChunk) + bit_index - range.first_block] =
+        kUnmappedBlock;
+  };
+  for_each_bit(view->unknown_mask & range_mask, mark_unmapped);
+  absl::InlinedVector<Task<>, 2> tasks;
+  for (OwnedBlocks blocks : view->data) {
+    blocks.mask &= range_mask;
+    if (blocks.mask == 0) continue;
+    for_each_bit(blocks.mask, mark_unmapped);
+    tasks.push_back(
+        load_pointers(locations, state.partial_blocks, chunk, blocks, range.first_block, pointers));
+  }
+  for (const Task<>& task : tasks) co_await task;
+}
+
+}  // namespace
+
+Task<std::vector<BlockPointer>> find_block_pointers(PageStore& pages, const BlockMapState& state,
+                                                    BlockRange range, ChunkViewCache* cache) {
+  std::vector<BlockPointer> pointers(range.block_count);
+  const auto found = state.family_ids.find(range.volume_id);
+  if (found == state.family_ids.end()) co_return pointers;
+  absl::InlinedVector<Task<>, 2> tasks;
+  for (ChunkId chunk{found->second, range.first_block / kBlocksPerChunk};
+       chunk.chunk_index * kBlocksPerChunk < get_block_interval(range).end; ++chunk.chunk_index) {
+    tasks.push_back(load_chunk_pointers(pages, state, chunk, range, cache, pointers));
+  }
+  for (const Task<>& task : tasks) co_await task;
+  co_return pointers;
+}
+
+Task<BlockPointer> find_location(const BufferedTree& locations, TreeKey key) {
+  const Result<std::optional<TreeEntry>> result = co_await locations.find_entry(key);
+  const std::optional<TreeEntry> entry = result.value_or(std::nullopt);
+  co_return entry && !entry->is_tombstone() ? entry->get_pointer() : kUnmappedBlock;
+}
+
+Task<std::vector<BlockPart>> find_block_parts(PageStore& pages, const BlockMapState& state,
+                                              VolumeId volume_id, uint64_t block_index) {
+  std::vector<BlockPart> parts;
+  const auto add_part = [&parts](BlockPointer pointer, unsigned sectors) {
+    if (sectors != 0) parts.push_back({pointer, static_cast<SectorMask>(sectors)});
+  };
+  const ChunkId chunk{state.family_ids.at(volume_id), block_index / kBlocksPerChunk};
+  const BufferedTree locations(pages, kLocationTree, state.location_tree);
+  // The version whose base has the remaining sectors. The first one stands for the volume itself.
+  PartialBlock block{.base_slot = kUnresolvedSlot, .base_birth_limit = UINT32_MAX};
+  for (unsigned sectors = kAllSectors; sectors != 0; sectors &= block.inherited_sectors) {
+    Slot slot = block.base_slot;
+    if (slot == kUnresolvedSlot) {
+      const ChunkView view =
+          co_await load_view(pages, state, chunk, volume_id, block.base_birth_limit, nullptr);
+      slot = view.get_slot(block_index);
+    }
+    if (slot >= kUnresolvedSlot) {
+      add_part(slot == kHoleSlot ? BlockPointer() : kUnmappedBlock, sectors);
+      break;
+    }
+    const TreeKey key = chunk.get_location_key(slot, block_index % kBlocksPerChunk);
+    const PartialBlock* partial_block = state.partial_blocks.find_block(key);
+    block = partial_block != nullptr ? *partial_block : PartialBlock();
+    add_part(kDestroyedBlock, sectors & block.lost_sectors);
+    const unsigned own_sectors = sectors & ~(block.lost_sectors | block.inherited_sectors);
+    if (own_sectors == 0) continue;
+    const BlockPointer pointer = co_await find_location(locations, key);
+    add_part(pointer, own_sectors);
+  }
+  co_return parts;
+}
+
+}  // namespace pairstore
