@@ -47,9 +47,10 @@ class Volume {
 };
 
 struct ClientOptions {
-  // A name that is unique in the cluster and stable across restarts of this program. If it is not
-  // empty, the first request to a pool fences earlier processes with the same name from it, so
-  // that no write that they left unanswered can be applied later.
+  // Optional: a name that is unique in the cluster and stable across restarts of this program. The
+  // first request to a pool then fences earlier processes with that name, even if they still run.
+  // Without a name, a dead process's unanswered writes are never applied after another process has
+  // opened the volume for writing.
   std::string instance_name;
   // Without a timeout a request waits for as long as its pool is offline. A write that fails with
   // kTimeout has an unknown outcome, but is never applied after a write started after the failure.

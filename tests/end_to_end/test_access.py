@@ -110,6 +110,8 @@ def test_forced_attach_fences_a_frozen_host(cluster):
             old_handle.poll(-1)
         assert_refused(old_handle.aio_command_completed, delayed_write)
 
+    assert "has been fenced" in get_attach_error(first, "data")
+    cluster.run("volume", "unfence", "data", "db1")
     with Gateway(first, ["data"]) as gateway:
         handle = gateway.connect("data")
         assert handle.pread(BLOCK_SIZE, 0) == b"b" * BLOCK_SIZE
