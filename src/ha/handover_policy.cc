@@ -65,7 +65,7 @@ Status HandoverPolicy::check_partner(Ownership& ownership) const {
     return make_error(ErrorCode::kUnavailable, "{} cannot reach a majority of the shelves",
                       partner_name);
   }
-  if (partner == nullptr || !partner->can_take_pool() || !ownership.is_in_sync()) {
+  if (partner == nullptr || !ownership.is_in_sync()) {
     return make_error(ErrorCode::kUnavailable, "the mirror on {} is not in_sync", partner_name);
   }
   const ShelfReservation& reservation = ownership.get_mailbox().get_reservation();
@@ -79,7 +79,10 @@ Status HandoverPolicy::check_partner(Ownership& ownership) const {
     }
     ++shelf_index;
   }
-  return {};
+  if (partner->can_take_pool()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "{} cannot take the pool yet; `pairstore status` shows its obstacle",
+                    partner_name);
 }
 
 std::optional<std::string> HandoverPolicy::find_handover_reason(Ownership& ownership) {

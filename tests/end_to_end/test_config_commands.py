@@ -30,6 +30,10 @@ def test_generated_cluster_is_valid_and_has_private_credentials(generated):
         assert (generated.directory / name).stat().st_mode & 0o777 == 0o600
 
 
+def test_generated_cluster_survives_power_loss(generated):
+    assert tomllib.loads(generated.config_path.read_text())["journal"]["sync"] is True
+
+
 def test_generate_never_replaces_a_cluster_file(generated):
     result = generated.run("config", "generate", generated.directory, "--pair", PAIR, *MANAGERS,
                            expected_status=1)

@@ -7,6 +7,7 @@ import nbd
 import pytest
 
 from harness.cluster import CONTROLLERS, SHELVES, STALL_TOLERANT_SETTINGS, WATCHDOGS
+from harness.fixtures import TIMEOUT_VARIANTS
 from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
 
@@ -106,21 +107,31 @@ def test_data_loss_that_the_mailbox_cannot_show_is_reported_as_unknown(cluster):
     cluster.run_dev("kill", *CONTROLLERS)
     (cluster.directory / "pair0-b" / "journal").unlink()
     cluster.run_dev("start", "pair0-b")
-    report = cluster.run("takeover", "pair0-a", "--accept-data-loss").stdout
-    assert "an unknown number of later acknowledged writes may be lost" in report
-    assert not re.search(r"\b0 bytes", report)
+    # The flag does not cover the pool of pair0-b, which the journal of pair0-a can still recover.
+    result = cluster.run("takeover", "pair0-a", "--accept-data-loss", expected_status=1)
+    assert "an unknown number of later acknowledged writes may be lost" in result.stdout
+    assert not re.search(r"\b0 bytes", result.stdout)
+    assert "`pairstore takeover pair0-b --accept-data-loss`" in result.stderr
+    assert [pool["state"] for pool in cluster.get_pools()] == ["online", "offline"]
+
+    # The owner accepts the loss itself. Only the move of the other pool to pair0-a fails.
+    report = cluster.run("takeover", "pair0-b", "--accept-data-loss", expected_status=1).stdout
+    assert "pair0-b-pool0 is online on pair0-b; pool pair0-b-pool0 was rolled back" in report
+    cluster.wait_for_pools(state="online", current_owner="pair0-b")
 
 
 @pytest.mark.parametrize("first, second", [CONTROLLERS, CONTROLLERS[::-1]])
-@pytest.mark.cluster_settings(STALL_TOLERANT_SETTINGS)
-def test_both_controllers_down(cluster, workload, first, second):
+@pytest.mark.parametrize("has_default_timeouts", TIMEOUT_VARIANTS)
+def test_both_controllers_down(cluster, workload, first, second, has_default_timeouts):
     cluster.run_dev("kill", *WATCHDOGS)  # Otherwise a takeover could fit between the two signals.
     cluster.run_dev("kill", *CONTROLLERS)
     status = cluster.run_json("status", "--timeout", "30s")
     assert [controller["state"] for controller in status["controllers"]] == ["down", "down"]
     for pool in status["pools"]:
         assert (pool["state"], pool["reason"]) == ("offline", "both controllers are down")
-        assert pool["current_owner"] == pool["home_owner"]
+        # A stall before the kill is a hang, after which a later epoch has another owner.
+        may_have_moved = has_default_timeouts and pool["epoch"] > 1
+        assert pool["current_owner"] in (CONTROLLERS if may_have_moved else [pool["home_owner"]])
         assert pool["epoch"] > 0
 
     cluster.run_dev("start", first)

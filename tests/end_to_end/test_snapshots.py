@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
-from harness.cluster import STALL_TOLERANT_SETTINGS
+from harness.fixtures import TIMEOUT_VARIANTS
 from harness.waiting import wait_until
 from harness.writer import MEBIBYTE, SECTOR_SIZE, VerifyingWriter
 
@@ -64,8 +64,9 @@ def test_snapshot_and_clone_are_independent_through_takeover_and_restart(cluster
     clone.verify_contents()
 
 
-@pytest.mark.cluster_settings(STALL_TOLERANT_SETTINGS)
-def test_snapshot_of_two_volumes_keeps_the_order_of_writes(cluster, start_gateway):
+@pytest.mark.parametrize("has_default_timeouts", TIMEOUT_VARIANTS)
+def test_snapshot_of_two_volumes_keeps_the_order_of_writes(
+        cluster, start_gateway, has_default_timeouts):
     create_volume_pair(cluster)
     gateway = start_gateway("data", "log")
     handles = [gateway.connect("log"), gateway.connect("data")]

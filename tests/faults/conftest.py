@@ -11,6 +11,7 @@ from harness.cluster import Cluster
 
 def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "settings(*lines): TOML lines for the cluster file")
+    config.addinivalue_line("markers", "without_journal_sync: journal.sync is false")
     config.addinivalue_line("markers", "load(**options): bench options of the load fixture")
 
 
@@ -19,6 +20,8 @@ def pair(request: pytest.FixtureRequest, unstarted_cluster: Cluster) -> Iterator
     """A redundant pair. Without a settings marker, pools return home only on request."""
     marker = request.node.get_closest_marker("settings")
     settings = list(marker.args) if marker else ["giveback.automatic = false"]
+    if request.node.get_closest_marker("without_journal_sync"):
+        settings.append("journal.sync = false")
     with contextlib.closing(Network(MACHINES)) as network, unstarted_cluster:
         isolated_pair = IsolatedPair(unstarted_cluster, network, settings)
         isolated_pair.return_pools_home()

@@ -38,6 +38,7 @@ def test_returning_controller_catches_up_before_it_can_take_over(
     load.verify()
 
 
+@pytest.mark.without_journal_sync
 def test_pools_wait_for_the_only_intact_journal(
         pair: IsolatedPair, load: RecordedLoad, damage_journal: DamageJournal) -> None:
     pair.kill_both_controllers()
@@ -49,6 +50,7 @@ def test_pools_wait_for_the_only_intact_journal(
     load.verify(is_service_promised=False)
 
 
+@pytest.mark.without_journal_sync
 def test_pools_stay_offline_without_an_intact_journal(
         pair: IsolatedPair, load: RecordedLoad, damage_journal: DamageJournal) -> None:
     pair.kill_both_controllers()
@@ -61,4 +63,13 @@ def test_pools_stay_offline_without_an_intact_journal(
     journal = pair.get_journal_path(PARTNER)
     journal.with_suffix(".intact").replace(journal)
     pair.restore_redundancy()
+    load.verify(is_service_promised=False)
+
+
+def test_disk_log_replaces_both_journals(
+        pair: IsolatedPair, load: RecordedLoad, damage_journal: DamageJournal) -> None:
+    pair.kill_both_controllers()
+    for controller in CONTROLLERS:
+        damage_journal(controller)
+    pair.start_nodes(*CONTROLLERS)
     load.verify(is_service_promised=False)

@@ -1,4 +1,4 @@
-"""The pair link drops, writes continue, and then the owner dies."""
+"""The pair link drops, writes continue, and then the owner dies. journal.sync is off."""
 
 import time
 
@@ -8,6 +8,8 @@ from faults.isolated_pair import HOST, OWNER, PARTNER, IsolatedPair
 from faults.network import Subnet
 from faults.recorded_load import RecordedLoad
 from harness.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
+
+pytestmark = pytest.mark.without_journal_sync
 
 
 def write_without_mirror(pair: IsolatedPair, load: RecordedLoad) -> None:

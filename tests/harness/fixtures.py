@@ -8,7 +8,7 @@ from typing import Any, Callable, Generator, Iterator
 
 import pytest
 
-from harness.cluster import Cluster
+from harness.cluster import STALL_TOLERANT_SETTINGS, Cluster
 from harness.gateway import Gateway
 from harness.ports import reserve_ports
 
@@ -16,6 +16,14 @@ LOG_TAIL_LINE_COUNT = 60
 # A takeover hides a controller's crash from the test, so the logs are checked too.
 CRASH_PATTERN = re.compile(r"invariant violated|Sanitizer|runtime error:|terminate called")
 CLUSTER_KEY = pytest.StashKey[Cluster]()
+# For a parameter has_default_timeouts of a crash test. Under the default timeouts, a stall can make
+# the mirror stale, after which only journal.sync lets the partner take over without an operator.
+TIMEOUT_VARIANTS = [
+    pytest.param(True, marks=pytest.mark.cluster_settings({"journal.sync": "true"}),
+                 id="default_timeouts"),
+    pytest.param(False, marks=pytest.mark.cluster_settings(STALL_TOLERANT_SETTINGS),
+                 id="without_journal_sync"),
+]
 
 
 @pytest.fixture

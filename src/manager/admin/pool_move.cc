@@ -17,8 +17,8 @@ class PoolMover {
   PoolMover(Runtime& runtime, size_t destination_index, MoveOptions options)
       : runtime_(runtime), destination_index_(destination_index), options_(std::move(options)) {}
 
-  // If is_takeover is set, a pool that the destination owns but cannot serve is no error, and one
-  // that it serves stops waiting for an unresponsive mirror.
+  // If is_takeover is set, a pool that the destination owns but cannot serve is an error only in a
+  // recovery, and one that it serves stops waiting for an unresponsive mirror.
   Task<MoveResults> move_pools(const std::vector<PoolLocator>& pools, bool is_takeover) {
     std::vector<Task<Result<std::string>>> moves;
     moves.reserve(pools.size());
@@ -38,10 +38,11 @@ class PoolMover {
     std::string last_obstacle;
     while (true) {
       const PoolView view = co_await fetch_pool_view(runtime_, pool, kDefaultStatusTimeout);
-      if (view.get_server_index() == destination_index_) {
+      if (view.get_server_index() == destination_index_ ||
+          (view.get_server_index() && !loss_report.empty() && !view.replies[destination_index_])) {
         co_return co_await finish_move(view, is_takeover, loss_report);
       }
-      if (is_takeover && loss_report.empty() && is_blocked_on_destination(view)) {
+      if (is_takeover && !is_recovery() && is_blocked_on_destination(view)) {
         co_return fmt::format("{} is unchanged and offline: {}", name, view.get_offline_reason());
       }
       const Result<proto::AdminReply> reply = co_await request_move(view, is_takeover);
@@ -64,6 +65,12 @@ class PoolMover {
   }
 
   Task<Result<proto::AdminReply>> request_move(const PoolView& view, bool is_takeover) {
+    proto::AdminRequest request;
+    if (can_accept_loss_only_on_source(view)) {
+      request.mutable_take_over()->set_accept_data_loss(true);
+      co_return co_await send_admin_request(runtime_, view.pool, 1 - destination_index_, request,
+                                            options_.timeout);
+    }
     if (!view.replies[destination_index_]) {
       const Error& error = view.replies[destination_index_].error();
       co_return make_error(error.code, "{}; check that it is running", error.message);
@@ -72,7 +79,6 @@ class PoolMover {
       co_return make_error(ErrorCode::kUnavailable, "owner {} does not answer this machine",
                            view.record.current_owner());
     }
-    proto::AdminRequest request;
     if (view.get_server_index()) {
       request.mutable_hand_over();
     } else {
@@ -90,6 +96,10 @@ class PoolMover {
                                         const std::string& loss_report) {
     const std::string& name = view.pool.get_pool().name;
     const size_t source_index = 1 - destination_index_;
+    if (is_recovery() && !view.get_offline_reason().empty()) {
+      co_return make_error(ErrorCode::kUnavailable, "{} is offline on {}: {}{}", name,
+                           view.record.current_owner(), view.get_offline_reason(), loss_report);
+    }
     if (is_takeover && !view.replies[source_index] &&
         view.record.mirror_state() != proto::MIRROR_STATE_STALE) {
       proto::AdminRequest request;
@@ -101,8 +111,18 @@ class PoolMover {
                              view.get_controller_name(source_index), reply.error().message);
       }
     }
-    co_return fmt::format("{} is online on {}{}", name,
-                          view.get_controller_name(destination_index_), loss_report);
+    co_return fmt::format("{} is online on {}{}", name, view.record.current_owner(), loss_report);
+  }
+
+  // An operator who gives a recovery flag expects that the pair's pools are online afterwards.
+  bool is_recovery() const { return options_.from_disk_log || options_.accept_data_loss; }
+
+  // Without its partner, an owner with a gap has no other way to serve its pool again.
+  bool can_accept_loss_only_on_source(const PoolView& view) const {
+    const Result<proto::PoolStatus>& source = view.replies[1 - destination_index_];
+    return options_.accept_data_loss && !view.replies[destination_index_] && source &&
+           !view.get_server_index() && !is_owned_by_destination(view) &&
+           source->takeover_obstacle().contains("--accept-data-loss");
   }
 
   bool is_owned_by_destination(const PoolView& view) const {

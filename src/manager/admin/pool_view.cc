@@ -127,6 +127,7 @@ std::string PoolView::get_takeover_obstacle() const {
   const std::string& obstacle = replies[partner_index]->takeover_obstacle();
   // The partner may not have seen the newest record yet.
   if (obstacle.empty() && record.mirror_state() != proto::MIRROR_STATE_IN_SYNC &&
+      !record.is_disk_log_complete() &&
       get_running_configuration(pool, *replies[partner_index]).settings.takeover.on_stale_mirror ==
           StaleMirrorPolicy::kOffline) {
     return "the journal mirror is not in sync";

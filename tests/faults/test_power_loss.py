@@ -1,0 +1,104 @@
+"""With journal.sync, machines lose power under load, and the pools return with no command."""
+
+import shutil
+from typing import Callable, Sequence
+
+import pytest
+
+from faults.isolated_pair import OWNER, PARTNER, IsolatedPair
+from faults.recorded_load import RecordedLoad
+from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS
+from harness.waiting import wait_until
+
+BOOT_ID_OFFSET = 32  # In the header of a journal region.
+REGION_SIZE = 32 << 20
+
+CutPower = Callable[[Sequence[str]], None]
+
+
+@pytest.fixture(params=["unsynced", "empty"])
+def cut_power(request: pytest.FixtureRequest, pair: IsolatedPair) -> CutPower:
+    """A function that stops machines. Their journals lose every write since the test's start."""
+    for journal in map(pair.get_journal_path, CONTROLLERS):
+        shutil.copy(journal, journal.with_suffix(".old"))
+
+    def revert_journal(controller: str) -> None:
+        journal = pair.get_journal_path(controller)
+        journal.unlink()
+        if request.param == "empty":
+            return
+        shutil.copy(journal.with_suffix(".old"), journal)
+        with journal.open("r+b") as file:
+            for region_offset in range(0, journal.stat().st_size, REGION_SIZE):
+                file.seek(region_offset + BOOT_ID_OFFSET)
+                file.write(b"old boot")
+
+    def stop_machines(machines: Sequence[str]) -> None:
+        controllers = [machine for machine in machines if machine in CONTROLLERS]
+        nodes = [*(f"{controller}-watchdog" for controller in controllers), *machines]
+        pair.pause_nodes(*nodes)
+        pair.kill_nodes(*nodes)
+        for controller in controllers:
+            revert_journal(controller)
+
+    return stop_machines
+
+
+@pytest.mark.parametrize("first", CONTROLLERS)
+def test_one_controller_recovers_from_repeated_site_outages(
+        pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower, first: str) -> None:
+    cut_power([*CONTROLLERS, *SHELVES])
+    for _ in range(2):
+        pair.start_nodes(first, f"{first}-watchdog", *SHELVES)
+        load.wait_for_writes()
+        cut_power([first, *SHELVES])
+    pair.restore_redundancy()
+    load.verify(is_service_promised=False)
+
+
+def test_both_controllers_and_one_shelf_lose_power(
+        pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
+    cut_power([*CONTROLLERS, SHELVES[0]])
+    pair.start_nodes(*CONTROLLERS, *WATCHDOGS)
+    load.verify(is_service_promised=False)
+
+
+def test_stale_mirror_needs_no_command(
+        pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
+    pair.cut_link()
+    pair.cluster.wait_for_pools(state="online", mirror_state="stale", takeover_possible=True)
+    load.wait_for_writes()
+    cut_power([OWNER])
+    load.verify()
+
+
+def test_handovers_without_a_checkpoint_keep_the_log(
+        pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
+    pair.throttle_shelves("4K")
+    for command in ("takeover", "giveback", "takeover"):
+        pair.cluster.run(command, OWNER)
+        load.wait_for_writes()
+    cut_power([*CONTROLLERS, *SHELVES])
+    pair.throttle_shelves("0")
+    pair.start_nodes(OWNER, *SHELVES[1:])
+    load.verify(is_service_promised=False)
+
+
+def test_power_loss_during_resync(
+        pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
+    pair.kill_nodes(OWNER)
+    load.wait_for_writes()
+    pair.start_nodes(OWNER)
+    wait_until(lambda: pair.get_pool()["mirror_state"] != "stale", "a resync starts", interval=0)
+    cut_power([*CONTROLLERS, *SHELVES])
+    pair.restore_redundancy()
+    load.verify(is_service_promised=False)
+
+
+def test_idle_pools_return(pair: IsolatedPair, cut_power: CutPower) -> None:
+    pair.cluster.create_volume("idle")
+    pair.cluster.wait_for_pools(journal_used_bytes=0)
+    cut_power([*CONTROLLERS, *SHELVES])
+    pair.start_nodes(PARTNER, *SHELVES)
+    pair.cluster.wait_for_pools(state="online", current_owner=PARTNER)
+    assert "idle" in pair.cluster.run("volume", "list").stdout
