@@ -24,14 +24,18 @@ proto::PoolStatus Coordinator::get_status() const {
     *status.mutable_record() = get_record();
     status.mutable_record()->clear_store_root();
   }
-  status.set_journal_used_bytes(replica_.get_ring().get_used_bytes());
+  // The disk log pads the last checkpoint's boundary, and no checkpoint frees that padding.
+  const auto& generations = replica_.state.get_generations();
+  const bool has_only_padding =
+      replica_.is_indexed && generations.size() == 1 && !generations.front().has_records;
+  status.set_journal_used_bytes(has_only_padding ? 0 : replica_.get_ring().get_used_bytes());
   status.set_journal_size_bytes(replica_.get_ring().get_capacity());
   status.set_is_link_up(partner_.get_status() && !partner_.get_alert());
   status.set_is_partner_watchdog_up(partner_.is_watchdog_up());
   status.set_session_count(node_.replica.state.get_sessions().get_session_count());
   for (const auto& shelf : shelves_) status.add_shelf_problems(shelf->get_problem());
   if (!is_serving()) {
-    status.set_takeover_obstacle(get_message(standby_.get_readiness()));
+    status.set_takeover_obstacle(standby_.describe_obstacle());
     for (size_t index = 0; index < kShelfCount; ++index) {
       status.add_shelves(standby_.get_reader().get_shelf_state(index)
                              ? proto::PoolStatus::SHELF_STATE_UP
@@ -52,7 +56,7 @@ proto::PoolStatus Coordinator::get_status() const {
   status.set_provisioned_sector_count(
       node_.replica.state.get_catalog().count_provisioned_sectors());
   status.set_degraded_bytes(usage.degraded_bytes);
-  status.set_checkpoint_obstacle(ownership_->get_store().get_checkpoint_obstacle());
+  status.set_checkpoint_obstacle(ownership_->get_checkpoint_obstacle());
   if (const auto disks = get_disk_manager()) {
     *status.mutable_redundancy() = (*disks)->get_redundancy_status();
   }

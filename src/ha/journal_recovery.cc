@@ -205,8 +205,9 @@ Task<Result<JournalPosition>> merge_disk_log(Clock& clock, const Settings& setti
   const Status merged = co_await merge_earlier_parts(clock, settings, ring, reservation, record);
   if (!merged) co_return forward_error(merged);
   const JournalPosition committed = decode_position(record.committed());
-  const JournalPosition log_start =
-      std::max(decode_position(record.disk_log_start()), ring.get_tail());
+  JournalPosition log_start = std::max(decode_position(record.disk_log_start()), ring.get_tail());
+  // The records up to a position that the ring contains need not be read.
+  if (ring.contains(committed)) log_start = std::max(log_start, committed);
   if (!ring.contains(log_start)) {
     record_probe("recovery.gap_before_disk_log");
     co_return committed;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/disks.pb.h"
+
 namespace pairstore {
 namespace {
 
@@ -31,6 +33,11 @@ Result<std::optional<PoolKey>> get_pool_key(const NodeContext& node,
   return *key;
 }
 
+size_t count_working_data_disks(const proto::ShelfState& shelf) {
+  return std::ranges::count_if(shelf.disks() | std::views::drop(kFirstDataDiskIndex),
+                               [](const proto::DiskInfo& disk) { return disk.failure().empty(); });
+}
+
 Ownership::Ownership(const NodeContext& node, Callback<> on_end)
     : node_(node),
       on_end_(std::move(on_end)),
@@ -44,10 +51,10 @@ Ownership::~Ownership() {
   if (store_) store_->close();  // The worker uses memory of server_.
 }
 
-std::bitset<kShelfCount> Ownership::get_reserved_shelves() {
-  std::bitset<kShelfCount> shelves;
+ShelfStates Ownership::get_shelf_states() {
+  ShelfStates shelves;
   for (size_t index = 0; index < kShelfCount; ++index) {
-    shelves[index] = mailbox_.get_reservation().get_shelf_state(index).has_value();
+    shelves[index] = mailbox_.get_reservation().get_shelf_state(index);
   }
   return shelves;
 }
@@ -77,9 +84,8 @@ std::vector<std::string> Ownership::list_unavailable_shelves() {
   std::vector<std::string> names;
   for (size_t index = 0; index < kShelfCount; ++index) {
     const auto& state = mailbox_.get_reservation().get_shelf_state(index);
-    const auto has_failed = [](const proto::DiskInfo& disk) { return !disk.failure().empty(); };
-    if (!state ||
-        std::ranges::any_of(state->disks() | std::views::drop(kFirstDataDiskIndex), has_failed)) {
+    if (!state || std::cmp_less(kFirstDataDiskIndex + count_working_data_disks(*state),
+                                state->disks_size())) {
       names.push_back(node_.shelves[index]->get_name());
     }
   }
@@ -110,8 +116,13 @@ void Ownership::start_serving(ReplySink& reply_sink) {
                                                   .on_failure = discard_index});
   replicator_ = std::make_unique<Replicator>(
       node_, mailbox_,
-      Replicator::Callbacks{.on_progress = [this] { handle_replication_progress(); },
-                            .on_mirror_loss = [this] { request_checkpoint(); }});
+      Replicator::Callbacks{
+          .on_progress = [this] { handle_replication_progress(); },
+          .on_mirror_loss = [this] { request_checkpoint(); },
+          .get_required_shelf_mask =
+              [this] {
+                return store_->get_disk_manager().get_redundancy_status().required_shelf_mask();
+              }});
   proto::PoolLifetime lifetime;
   lifetime.set_data_generation(mailbox_.get_record().data_generation());
   lifetime.set_seed(node_.runtime.generate_uuid().to_bytes());
@@ -138,6 +149,13 @@ Task<bool> Ownership::wait_until_journal_committed(Duration timeout) {
   co_await condition_.wait_until([&] { return is_committed() || !is_in_sync(); }, timeout);
   is_commit_awaited_ = false;
   co_return is_committed() && is_in_sync();
+}
+
+std::string Ownership::get_checkpoint_obstacle() const {
+  if (replicator_->is_disk_log_failing()) {
+    return "writes to two log disks fail; replace those that the shelves' logs name";
+  }
+  return store_->get_checkpoint_obstacle();
 }
 
 void Ownership::handle_partner_change() {

@@ -11,6 +11,8 @@ namespace pairstore {
 Result<std::optional<PoolKey>> get_pool_key(const NodeContext& node,
                                             const proto::MailboxRecord& record);
 
+size_t count_working_data_disks(const proto::ShelfState& shelf);
+
 // Everything that a controller holds under one epoch of a pool. Destroying it stops all of the
 // epoch's activity, and leaves the replica consistent.
 class Ownership {
@@ -21,7 +23,7 @@ class Ownership {
   Ownership& operator=(const Ownership&) = delete;
   ~Ownership();
 
-  [[nodiscard]] std::bitset<kShelfCount> get_reserved_shelves();
+  [[nodiscard]] ShelfStates get_shelf_states();
   // Evaluates predicate whenever a shelf changes, for at most detection.shelf_timeout.
   Task<> wait_for_shelves(std::function<bool()> predicate);
   // The store waits for unavailable disks without a limit. Returns the result of task, or cancels
@@ -43,6 +45,8 @@ class Ownership {
   [[nodiscard]] const std::optional<Error>& get_end_cause() const { return end_cause_; }
   [[nodiscard]] bool is_serving() const { return server_ != nullptr; }
   [[nodiscard]] bool is_in_sync() const { return replicator_ && replicator_->is_in_sync(); }
+  // Returns why checkpoints fail, or an empty string. Requires is_serving().
+  [[nodiscard]] std::string get_checkpoint_obstacle() const;
   [[nodiscard]] Epoch get_epoch() { return mailbox_.get_reservation().get_epoch(); }
   [[nodiscard]] const Replicator& get_replicator() const { return *replicator_; }
   [[nodiscard]] Mailbox& get_mailbox() { return mailbox_; }

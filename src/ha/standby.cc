@@ -28,7 +28,8 @@ Standby::Standby(const NodeContext& node, Callback<> on_change)
               &node.replica.journal.get_pool_uuid()),
       mailbox_status_(make_starting_error()),
       readiness_(make_starting_error()),
-      next_attempt_time_(node.runtime.get_time()) {}
+      next_attempt_time_(node.runtime.get_time()),
+      hang_backoff_(node.get_settings().detection.peer_timeout) {}
 
 void Standby::add_mirror_connection(std::unique_ptr<Connection> connection) {
   waiting_receiver_ =
@@ -56,7 +57,13 @@ Task<> Standby::poll_mailbox() {
 }
 
 std::optional<TakeoverRequest> Standby::decide_takeover() {
-  if (node_.runtime.get_time() < next_attempt_time_) return std::nullopt;
+  const TimePoint now = node_.runtime.get_time();
+  hang_backoff_.record_owner_state(is_owner_hung(), now);
+  if (hang_backoff_.should_wait(now) && !is_mutation_enabled("hang-backoff")) {
+    record_probe("standby.waits_for_hung_owner");
+    return std::nullopt;
+  }
+  if (now < next_attempt_time_) return std::nullopt;
   const bool is_retry = takeover_error_ && mailbox_status_ &&
                         check_takeover_allowed(node_, record_, {}) && check_shelves(record_);
   if (!readiness_ && !is_retry) return std::nullopt;
@@ -92,6 +99,7 @@ void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Er
     record_ = *record;
     readiness_ = {};
     store_timeout_factor_ = 1;
+    hang_backoff_.handle_epoch_end(cause.code == ErrorCode::kReservationConflict);
   }
 
   // Two takeovers keep preempting each other until one delay exceeds the duration of a takeover.
@@ -107,6 +115,26 @@ void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Er
     delay += kPersistentFailureRetryPeriods * detection.peer_timeout;
   }
   next_attempt_time_ = node_.runtime.get_time() + delay;
+}
+
+std::string Standby::describe_obstacle() const {
+  if (!readiness_) return readiness_.error().message;
+  const bool needs_logged_records = !has_current_journal_id(node_, record_) && record_.epoch() != 0;
+  size_t log_disk_count = 0;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    const std::optional<proto::ShelfState>& state = reader_.get_shelf_state(index);
+    if (!state || state->disks_size() <= kLogDiskIndex) continue;
+    const proto::DiskInfo& disk = state->disks(kLogDiskIndex);
+    if (disk.failure().empty() &&
+        (!needs_logged_records || is_log_disk_valid(record_, index, disk.disk_id()))) {
+      ++log_disk_count;
+    }
+  }
+  if (log_disk_count >= kShelfMajority) return "";
+  return fmt::format(
+      "{} reaches {} usable log disks, but needs {}; start the shelves, and replace "
+      "their failed log disks",
+      node_.get_name(), log_disk_count, kShelfMajority);
 }
 
 std::optional<std::string_view> Standby::find_partner_failure() const {
@@ -146,11 +174,11 @@ void Standby::accept_mirror(std::unique_ptr<MirrorReceiver> receiver,
 }
 
 Status Standby::check_shelves(const proto::MailboxRecord& record) const {
-  std::bitset<kShelfCount> reachable_shelves;
+  ShelfStates states;
   for (size_t index = 0; index < kShelfCount; ++index) {
-    reachable_shelves[index] = reader_.get_shelf_state(index).has_value();
+    states[index] = reader_.get_shelf_state(index);
   }
-  return check_data_reachable(node_, record, reachable_shelves);
+  return check_data_reachable(node_, record, states);
 }
 
 Task<Status> Standby::evaluate_readiness(const proto::MailboxRecord& record) {
@@ -192,6 +220,12 @@ std::optional<std::string> Standby::find_reason_as_partner() const {
     if (is_in_sync ? !is_preferred_over(*owner) : owner->can_take_pool()) return std::nullopt;
   }
   return fmt::format("from {}: {}", node_.get_partner_name(), *failure);
+}
+
+bool Standby::is_owner_hung() const {
+  return record_.current_owner() != node_.get_name() && find_partner_failure() &&
+         !node_.partner.is_exit_reported() &&
+         node_.partner.find_standby_status(record_.epoch()) == nullptr;
 }
 
 Duration Standby::get_detection_time() const {

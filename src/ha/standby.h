@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ha/hang_backoff.h"
 #include "ha/mailbox/mailbox_reader.h"
 #include "ha/mirror/mirror_receiver.h"
 #include "ha/takeover.h"
@@ -37,6 +38,8 @@ class Standby {
   [[nodiscard]] const Status& get_mailbox_status() const { return mailbox_status_; }
   // Fails with the reason why this controller could not take the pool without an operator.
   [[nodiscard]] const Status& get_readiness() const { return readiness_; }
+  // The same, or else the reason why it could commit no write afterwards. Empty if there is none.
+  [[nodiscard]] std::string describe_obstacle() const;
   // Describes the evidence that the partner does not serve the pool, if there is any.
   [[nodiscard]] std::optional<std::string_view> find_partner_failure() const;
   [[nodiscard]] const MailboxReader& get_reader() const { return reader_; }
@@ -47,6 +50,7 @@ class Standby {
   Task<Status> evaluate_readiness(const proto::MailboxRecord& record);
   [[nodiscard]] std::optional<std::string> find_reason_as_owner();
   [[nodiscard]] std::optional<std::string> find_reason_as_partner() const;
+  [[nodiscard]] bool is_owner_hung() const;
   [[nodiscard]] Duration get_detection_time() const;
   // Of two running controllers, neither of which serves an in_sync pool, true for the one to take
   // it.
@@ -66,6 +70,7 @@ class Standby {
   int store_timeout_factor_ = 1;
   int backoff_factor_ = 1;
   TimePoint next_attempt_time_;
+  HangBackoff hang_backoff_;
   // Until then, an owner that does not serve leaves an in_sync pool to its partner.
   std::optional<TimePoint> deferral_deadline_;
 };

@@ -11,11 +11,21 @@
 #include "journal/position_encoding.h"
 #include "pool/state/record_replayer.h"
 #include "protocol/feature_level.h"
+#include "store/stripes/geometry.h"
 
 namespace pairstore {
 namespace {
 
 constexpr size_t kReplayedRecordsPerYield = 4096;
+
+bool has_columns_for_full_stripe(const PoolConfig& pool, const ShelfStates& shelves) {
+  const size_t columns_per_shelf = stripes::choose_geometry(pool).columns_per_shelf;
+  size_t column_count = 0;
+  for (const std::optional<proto::ShelfState>& shelf : shelves) {
+    if (shelf) column_count += std::min(count_working_data_disks(*shelf), columns_per_shelf);
+  }
+  return column_count >= kShelfMajority * columns_per_shelf;
+}
 
 }  // namespace
 
@@ -60,12 +70,14 @@ Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecor
 }
 
 Status check_data_reachable(const NodeContext& node, const proto::MailboxRecord& record,
-                            std::bitset<kShelfCount> reachable_shelves) {
+                            const ShelfStates& shelves) {
   if (record.current_owner() == node.get_name() || is_mutation_enabled("required-shelves"))
     return {};
   const std::bitset<kShelfCount> required_shelves(record.required_shelf_mask());
+  // The owner may have died before it could record that a disk has failed.
+  const bool has_too_few_disks = !has_columns_for_full_stripe(node.pool.get_pool(), shelves);
   for (size_t index = 0; index < kShelfCount; ++index) {
-    if (!required_shelves[index] || reachable_shelves[index]) continue;
+    if (shelves[index] || (!required_shelves[index] && !has_too_few_disks)) continue;
     return make_error(ErrorCode::kUnavailable,
                       "{0} cannot reach {1}, and the other shelves lack some of the pool's data; "
                       "restore the path from {0} to {1}, or wait until {2} has rebuilt that data",
@@ -110,7 +122,7 @@ Task<Result<proto::MailboxRecord>> reserve_epoch(const NodeContext& node, Owners
   if (request.accept_data_loss) co_return adopted;
   // The third shelf answers a moment after the majority.
   const auto check_shelves = [&] {
-    return check_data_reachable(node, adopted, ownership.get_reserved_shelves());
+    return check_data_reachable(node, adopted, ownership.get_shelf_states());
   };
   const auto has_required_shelves = [&] { return check_shelves().has_value(); };
   co_await ownership.wait_for_shelves(has_required_shelves);
@@ -144,11 +156,10 @@ Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
   const Status intact = co_await repair_scanned_journal(node);
   const Status local_status = intact ? check_journal_complete(node, adopted) : intact;
   if (is_in_sync(adopted)) {
-    if (is_current && local_status) co_return Status();
     if (!adopted.is_disk_log_complete()) {
-      co_return make_error(
-          ErrorCode::kDataLoss, "{}",
-          local_status ? "the journal is not current" : local_status.error().message);
+      if (is_current || !local_status) co_return local_status;
+      co_return make_error(ErrorCode::kDataLoss, "the journal of {} is not current",
+                           node.get_name());
     }
   } else if (!is_mutation_enabled("mailbox-write-back")) {
     mailbox.update_record([](proto::MailboxRecord& /*record*/) {});
@@ -160,9 +171,9 @@ Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
       node.runtime, node.get_settings(), replica.get_ring(), mailbox.get_reservation(), adopted,
       find_usable_fallback(node, adopted, intact.has_value()));
   if (required && replica.get_ring().contains(*required)) co_return Status();
-  // The owner's own journal stands in for log disks that have been replaced.
-  const bool is_log_redundant = is_current && intact && !is_in_sync(adopted);
-  if (!required && !(is_log_redundant && required.error().code == ErrorCode::kDataLoss)) {
+  // A current journal stands in for log disks that have been replaced.
+  const bool is_log_redundant = is_current && intact;
+  if (!required && (!is_log_redundant || required.error().code != ErrorCode::kDataLoss)) {
     co_return forward_error(required);
   }
   co_return check_journal_complete(node, adopted);

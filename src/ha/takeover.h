@@ -29,9 +29,10 @@ struct TakeoverResult {
 Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecord& record,
                               const TakeoverRequest& request);
 
-// Fails if record names another owner, which has data that the shelves in reachable_shelves lack.
+// Fails if record names another owner, which has data that this controller could not read from the
+// shelves that have answered it.
 Status check_data_reachable(const NodeContext& node, const proto::MailboxRecord& record,
-                            std::bitset<kShelfCount> reachable_shelves);
+                            const ShelfStates& shelves);
 
 // True if, by the record, every committed record was written to this controller's journal.
 bool has_current_journal_id(const NodeContext& node, const proto::MailboxRecord& record);

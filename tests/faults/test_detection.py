@@ -52,6 +52,7 @@ def test_running_node_cut_off_from_every_network(pair: IsolatedPair, load: Recor
 
 
 @pytest.mark.parametrize("sources", [CONTROLLERS, (OWNER,)], ids=["both-ways", "one-way"])
+@pytest.mark.without_journal_sync
 def test_link_failure_moves_no_pool(
         pair: IsolatedPair, load: RecordedLoad, sources: tuple[str, ...]) -> None:
     pair.network.drop_packets(sources, CONTROLLERS, Subnet.LINK)

@@ -67,7 +67,8 @@ def test_stale_mirror_needs_no_command(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
     pair.cut_link()
     pair.cluster.wait_for_pools(state="online", mirror_state="stale", takeover_possible=True)
-    load.wait_for_writes()
+    load.wait_for_writes(count=2000)
+    assert all(pool["current_owner"] == pool["home_owner"] for pool in pair.cluster.get_pools())
     cut_power([OWNER])
     load.verify()
 

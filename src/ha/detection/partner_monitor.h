@@ -36,6 +36,9 @@ class PartnerMonitor {
   [[nodiscard]] const std::optional<proto::PeerStatus>& get_status() const { return status_; }
   // Describes the watchdog's alert about the partner's current incarnation, if there is one.
   [[nodiscard]] std::optional<std::string_view> get_alert() const;
+  [[nodiscard]] bool is_exit_reported() const {
+    return get_alert() && report_ && report_->state() == proto::WatchdogReport::STATE_EXITED;
+  }
   // Returns the status if the partner is running, does not hold the pool, and has seen epoch.
   [[nodiscard]] const proto::PeerStatus* find_standby_status(Epoch epoch) const;
   // The time since the partner exited, hung or released epoch. Nullopt if none of these is known.

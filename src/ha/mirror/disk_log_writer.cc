@@ -60,6 +60,14 @@ void DiskLogWriter::handle_shelf_change(size_t shelf_index) {
   retry_failed_writes();
 }
 
+bool DiskLogWriter::is_failing() const {
+  size_t working_count = 0;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (reservation_.is_voting(index) && !is_failing_[index]) ++working_count;
+  }
+  return is_running_ && reservation_.has_voting_majority() && working_count < kShelfMajority;
+}
+
 bool DiskLogWriter::is_writable(size_t shelf_index) const {
   return !shelf_logs_[shelf_index].has_failed && reservation_.is_voting(shelf_index);
 }

@@ -20,6 +20,8 @@ class DiskLogWriter {
   void start(uint64_t start_offset);
   void stop() { is_running_ = false; }
   [[nodiscard]] bool is_running() const { return is_running_; }
+  // True if too few log disks work although a majority of the shelves votes.
+  [[nodiscard]] bool is_failing() const;
 
   // Two shelves hold every live record between start_offset and this offset.
   [[nodiscard]] uint64_t get_durable_offset() const { return durable_offset_; }

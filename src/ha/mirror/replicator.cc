@@ -177,7 +177,7 @@ Task<> Replicator::resynchronize_mirror() {
   co_await condition_.wait_until([&] {
     return !is_mirror_working() ||
            (mirror_->get_acknowledged_offset() >= mailbox_.get_record().committed().offset() &&
-            !(is_sync_enabled && has_unlogged_records_));
+            (!is_sync_enabled || !has_unlogged_records_));
   });
   if (!is_mirror_working()) co_return;
   update_record([](proto::MailboxRecord& record) {
@@ -266,7 +266,7 @@ void Replicator::flush_records() {
 uint64_t Replicator::get_commit_limit() const {
   if (is_commit_blocked_) return get_committed_position().offset;
   const bool is_log_required =
-      disk_log_.is_running() && !(is_in_sync_durable_ && is_mutation_enabled("disk-log-wait"));
+      disk_log_.is_running() && (!is_in_sync_durable_ || !is_mutation_enabled("disk-log-wait"));
   uint64_t limit = is_log_required ? disk_log_.get_durable_offset() : ring_.get_head().offset;
   if (is_mirror_required_) {
     if (is_mutation_enabled("mirror-wait")) return limit;
@@ -302,7 +302,8 @@ void Replicator::handle_tick() {
     mirror_->handle_tick(node_.get_settings().detection);
   }
   // The committed position in the mailbox is what exposes a journal that was rolled back.
-  if (get_committed_position().offset > mailbox_.get_record().committed().offset()) {
+  if (get_committed_position().offset > mailbox_.get_record().committed().offset() ||
+      callbacks_.get_required_shelf_mask() != mailbox_.get_record().required_shelf_mask()) {
     update_record([](proto::MailboxRecord& /*record*/) {});
   }
 }
@@ -313,6 +314,7 @@ void Replicator::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> ch
       *record.mutable_committed() = encode_position(get_committed_position());
       record.clear_fallback();
     }
+    record.set_required_shelf_mask(callbacks_.get_required_shelf_mask());
     change(record);
   });
 }

@@ -15,6 +15,8 @@ class Replicator final : public Replication {
     // The committed position or the confirmed check ID may have advanced.
     Callback<> on_progress;
     Callback<> on_mirror_loss;
+    // Returns the current value for MailboxRecord.required_shelf_mask.
+    std::move_only_function<uint32_t()> get_required_shelf_mask;
   };
 
   // Starts in the state of the mailbox's record, which must have a majority.
@@ -33,6 +35,7 @@ class Replicator final : public Replication {
   [[nodiscard]] bool is_in_sync() const { return is_in_sync_durable_ && is_mirror_working(); }
   // Returns why the mirror is not in sync, or an empty string if it is.
   [[nodiscard]] std::string get_mirror_obstacle() const;
+  [[nodiscard]] bool is_disk_log_failing() const { return disk_log_.is_failing(); }
   // Treats the mirror connection as failed, if there is one.
   void drop_mirror(std::string_view reason);
   void handle_partner_change();
@@ -52,7 +55,7 @@ class Replicator final : public Replication {
   [[nodiscard]] uint64_t get_commit_limit() const;
   void advance_commit();
   void handle_tick();
-  // Also raises the record's committed position.
+  // Also brings the record's committed position and required shelves up to date.
   void update_record(absl::FunctionRef<void(proto::MailboxRecord&)> change);
 
   const NodeContext& node_;

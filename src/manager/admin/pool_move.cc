@@ -1,15 +1,15 @@
 #include "manager/admin/pool_move.h"
 
 #include "manager/admin/admin_client.h"
-#include "manager/admin/pool_view.h"
+#include "manager/admin/host_path_report.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
 namespace {
 
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
-// How long a move waits for a retryable obstacle other than a resync, such as a controller that is
-// still starting.
+// How long a move waits for a retryable obstacle other than a resync or a host, such as a
+// controller that is still starting.
 constexpr Duration kObstacleTimeout = std::chrono::seconds(8);
 
 class PoolMover {
@@ -34,6 +34,7 @@ class PoolMover {
     const std::string& destination = pool.get_pair().controllers[destination_index_].name;
     const TimePoint deadline = runtime_.get_time() + options_.timeout;
     TimePoint last_progress_time = runtime_.get_time();
+    Duration obstacle_timeout = kObstacleTimeout;
     std::string loss_report;
     std::string last_obstacle;
     while (true) {
@@ -48,8 +49,9 @@ class PoolMover {
       const Result<proto::AdminReply> reply = co_await request_move(view, is_takeover);
       if (reply && !reply->message().empty()) loss_report += "; " + reply->message();
       if (reply || is_resyncing(view)) last_progress_time = runtime_.get_time();
+      if (waits_for_host(view)) obstacle_timeout = kHostPathTimeout;
       const bool is_expired =
-          runtime_.get_time() >= std::min(deadline, last_progress_time + kObstacleTimeout);
+          runtime_.get_time() >= std::min(deadline, last_progress_time + obstacle_timeout);
       if (reply && !is_expired) continue;
 
       const Error error = reply ? Error{ErrorCode::kTimeout, "timeout"} : reply.error();
@@ -78,6 +80,11 @@ class PoolMover {
     if (view.is_owner_unreachable && !is_takeover) {
       co_return make_error(ErrorCode::kUnavailable, "owner {} does not answer this machine",
                            view.record.current_owner());
+    }
+    // An owner that runs cannot veto this takeover, because it does not get the request.
+    if (view.is_owner_unreachable && view.replies[destination_index_]->is_link_up()) {
+      const Status status = check_paths_to_controller(view, destination_index_);
+      if (!status) co_return forward_error(status);
     }
     if (view.get_server_index()) {
       request.mutable_hand_over();
@@ -132,6 +139,11 @@ class PoolMover {
   bool is_blocked_on_destination(const PoolView& view) const {
     const Result<proto::PoolStatus>& reply = view.replies[destination_index_];
     return is_owned_by_destination(view) && reply && !reply->takeover_obstacle().empty();
+  }
+
+  bool waits_for_host(const PoolView& view) const {
+    return view.replies[destination_index_] &&
+           !list_hosts_without_path(view, destination_index_).empty();
   }
 
   bool is_resyncing(const PoolView& view) const {

@@ -110,6 +110,21 @@ TEST(PowerLossTest, AStaleMirrorNeedsNoOperator) {
   });
 }
 
+// The journal keeps its ID and reaches the mailbox's committed position, but lacks later commits.
+TEST(PowerLossTest, TheDiskLogCompletesAJournalThatWasRolledBackWithoutReboot) {
+  expect_no_violation([](Scenario& scenario, size_t controller_index) {
+    scenario.run_until_probe("checkpoint.committed");
+    Storage& storage =
+        scenario.cluster.get_controller(controller_index).get_machine().get_storage();
+    const StorageSnapshot snapshot = storage.take_snapshot();
+    scenario.run_burst(10ms);
+    scenario.owner.kill();
+    scenario.partner.kill();
+    storage.restore_snapshot(snapshot);
+    expect_service_from(scenario, controller_index);
+  });
+}
+
 // The journals of a pool that ran without journal.sync hold records that the disk log lacks.
 TEST(PowerLossTest, FirstCommitAfterEnablingSyncCoversEarlierWrites) {
   for (uint64_t seed = 0; seed < kVariantCount; ++seed) {
