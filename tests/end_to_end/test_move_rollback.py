@@ -1,6 +1,7 @@
 """Moves whose source or destination loses both journals."""
 
 import os
+import signal
 
 import pytest
 
@@ -119,9 +120,18 @@ def test_rollback_as_the_move_returns(
 def test_rollback_of_the_destination_in_the_cutover(
     cluster: Cluster, contents: dict[str, bytes]
 ) -> None:
-    start_move_and_wait_for_commit(cluster, "pair1")
-    roll_back_pair(cluster, "pair1")
-    assert wait_for_only_copy(cluster) == "pair0-a-pool0"
+    with Gateway(cluster, ["data"]) as gateway:
+        handle = gateway.connect("data")
+        gateway.process.send_signal(signal.SIGSTOP)  # So that it stays with the source.
+        try:
+            start_move_and_wait_for_commit(cluster, "pair1")
+            roll_back_pair(cluster, "pair1")
+        finally:
+            gateway.process.send_signal(signal.SIGCONT)
+        assert handle.pread(VOLUME_SIZE, 0) == contents["data"]
+        assert wait_for_only_copy(cluster) == "pair0-a-pool0"
+        cluster.run("volume", "move", "data", "--to", "pair1-a")
+        assert handle.pread(VOLUME_SIZE, 0) == contents["data"]
     verify_contents(cluster, contents)
 
 

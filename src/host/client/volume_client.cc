@@ -254,16 +254,22 @@ class VolumeClient final : public PoolClient {
     query.set_move_id(result->redirect().move_id());
     query.set_locate_volume_id(result->redirect().volume_id());
     const Location destination{.client = *client, .volume_id = result->redirect().volume_id()};
+    // This client has seen every state of the volume in the source, also after a reverted move.
+    if (is_identity_checked_ && result->redirect().has_content_id()) {
+      expected_.identity.set_content_id(result->redirect().content_id());
+    }
     const auto identity_check = check_identity(destination);
     const auto admission = co_await (*client)->query_move(query);
-    const Status identity = co_await identity_check;
+    const Result<bool> identity = co_await identity_check;
     if (!admission && admission.error().code == ErrorCode::kNotFound) {
-      const bool is_reverted = co_await is_move_reverted(source, query.move_id());
-      if (is_reverted) co_return Status();
+      const Result<bool> is_reverted = co_await is_move_reverted(source, query.move_id());
+      if (!is_reverted) co_return forward_error(is_reverted);
+      if (*is_reverted) co_return Status();
     }
     if (location_ != source) co_return Status();
     if (!admission) co_return forward_error(admission);
-    if (!identity) co_return identity;
+    if (!identity) co_return forward_error(identity);
+    is_identity_checked_ = *identity;
     location_ = destination;
     // The writer claim has moved too. Joining it lets the end of the new session release it.
     if (is_attached_)
@@ -271,30 +277,35 @@ class VolumeClient final : public PoolClient {
     co_return status;
   }
 
-  // The destination may have lost data before this client had a connection there.
-  Task<Status> check_identity(Location destination) {
-    if (expected_.name.empty()) co_return Status();
+  // The destination may have lost data before this client had a connection there. Returns false
+  // if there is nothing to compare.
+  Task<Result<bool>> check_identity(Location destination) {
+    if (expected_.name.empty()) co_return false;
     const auto result = co_await destination.client->query_volumes(expected_.name);
     if (!result) co_return forward_error(result);
     // A volume that has moved on is compared in its next pool.
     if (result->volumes().empty() || result->volumes(0).id() != destination.volume_id) {
-      co_return Status();
+      co_return false;
     }
-    co_return check_volume_identity(expected_.name, expected_.identity,
-                                    result->volumes(0).identity());
+    const Status status =
+        check_volume_identity(expected_.name, expected_.identity, result->volumes(0).identity());
+    if (!status) co_return forward_error(status);
+    co_return true;
   }
 
   // The source takes a volume back if the destination has lost it in a rollback.
-  static Task<bool> is_move_reverted(Location source, uint64_t move_id) {
+  static Task<Result<bool>> is_move_reverted(Location source, uint64_t move_id) {
     proto::MoveQuery query;
     query.set_locate_volume_id(source.volume_id);
     const auto result = co_await source.client->query_move(query);
-    co_return result && result->redirect().move_id() != move_id;
+    if (!result) co_return forward_error(result);
+    co_return result->redirect().move_id() != move_id;
   }
 
   std::shared_ptr<PoolClientSet> pools_;
   VolumeId original_id_;
   ExpectedVolume expected_;
+  bool is_identity_checked_ = true;  // In the pool of location_.
   Location location_;
   std::list<Request> requests_;
   std::list<Request> unused_requests_;  // Recycled, so that a request allocates nothing.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "protocol/pool_state.pb.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -77,31 +78,55 @@ ChangeSet collect_changes(const proto::MoveQueryResult& result) {
   return changes;
 }
 
+// Returns the space that the reserved volumes need beyond the copy. Once the temporary snapshot
+// from which a volume's image starts is deleted, the volume can overwrite the blocks copied for it.
+uint64_t count_promised_bytes(const ImageMap& images,
+                              const std::map<VolumeId, uint64_t>& copy_sizes) {
+  std::map<VolumeId, size_t> clone_counts;
+  for (const MoveImage& image : std::views::values(images)) ++clone_counts[image.base_item_id()];
+  uint64_t promised_bytes = 0;
+  for (const MoveImage& image : std::views::values(images)) {
+    proto::PoolMetadata::Volume volume;
+    if (!is_volume(image) || !volume.ParseFromString(image.item().catalog_entry()) ||
+        !volume.limits().is_reserved()) {
+      continue;
+    }
+    const auto base = copy_sizes.find(image.base_item_id());
+    const bool is_reusable = base != copy_sizes.end() && clone_counts[base->first] == 1;
+    promised_bytes += align_up(volume.size_bytes(), kBlockSize) - (is_reusable ? base->second : 0);
+  }
+  return promised_bytes;
+}
+
 // Sets the total of the progress, and reserves it in the destination, so that neither other moves
 // nor the destination's hosts can take it.
 Task<Status> reserve_required_space(MoveContext& context, const ImageMap& images) {
+  std::map<VolumeId, uint64_t> copy_sizes;  // By item ID.
   uint64_t required_bytes = 0;
   for (const MoveImage& image : std::views::values(images)) {
     for (uint64_t offset = image.copied_offset(); offset < image.item().size_bytes();) {
       const auto result = co_await find_changes(context, image, offset);
       if (!result) co_return forward_error(result);
-      required_bytes += collect_changes(*result).written_ranges.get_total_length();
+      const uint64_t copy_size = collect_changes(*result).written_ranges.get_total_length();
+      copy_sizes[image.item().id()] += copy_size;
+      required_bytes += copy_size;
       offset = result->next_position();
     }
   }
   context.progress.set_total_bytes(context.progress.copied_bytes() + required_bytes);
-  proto::MoveCommand command;
-  command.set_reserve_space(required_bytes);
-  const Status status = co_await context.destination.execute_command(command);
-  if (!status && status.error().code != ErrorCode::kNoSpace) co_return status;
+  required_bytes += count_promised_bytes(images, copy_sizes);
   const auto listing = co_await context.destination.send_query(make_list_moves_query());
   if (!listing) co_return forward_error(listing);
-  if (required_bytes <= listing->free_bytes()) co_return status;
-  co_return make_error(ErrorCode::kNoSpace,
-                       "pool {} has {} bytes free, and the move needs {} more; free space there or "
-                       "choose another destination",
-                       context.move.destination.get_pool().name, listing->free_bytes(),
-                       required_bytes - listing->free_bytes());
+  if (required_bytes > listing->free_bytes()) {
+    co_return make_error(ErrorCode::kNoSpace,
+                         "pool {} has {} bytes free, and the move needs {} more; free space there "
+                         "or choose another destination",
+                         context.move.destination.get_pool().name, listing->free_bytes(),
+                         required_bytes - listing->free_bytes());
+  }
+  proto::MoveCommand command;
+  command.set_reserve_space(required_bytes);
+  co_return co_await context.destination.execute_command(command);
 }
 
 Task<Status> put_image(MoveContext& context, MoveImage& image) {

@@ -147,6 +147,7 @@ void run_move_with_fault(const MoveFault& fault, std::string_view step, uint64_t
   for (const proto::VolumeInfo& volume : listing.volumes()) {
     proto::Command command;
     command.mutable_delete_volume()->set_name(volume.name());
+    command.set_is_forced(true);
     EXPECT_TRUE(cluster.execute_command(holder_index, command));
   }
   cluster.expect_empty_pool(holder_index);

@@ -245,6 +245,7 @@ TEST_F(MoveTest, LateRestoreIsMoved) {
     proto::Command command;
     command.mutable_restore_snapshot()->set_name("old");
     command.mutable_restore_snapshot()->add_volume_names("data");
+    command.set_is_forced(true);
     ASSERT_TRUE(execute_command(0, command));
   });
   EXPECT_EQ(read_contents(1, "data"), contents);

@@ -2,6 +2,7 @@
 
 #include "manager/admin/disk_operations.h"
 #include "manager/admin/pool_check.h"
+#include "simulation/simulator/move_simulation.h"
 #include "simulation/simulator/stored_records.h"
 
 namespace pairstore::simulation {
@@ -9,6 +10,7 @@ namespace {
 
 // How long the operator waits for the pool to return before the next, more drastic, action.
 constexpr Duration kOperatorDelay = std::chrono::seconds(8);
+constexpr uint64_t kSeedsPerMoveSeed = 10;
 
 }  // namespace
 
@@ -158,6 +160,11 @@ void Simulation::check_stored_data() {
 }
 
 RunResult run_seed(uint64_t seed, Mutation mutation) {
+  if (seed % kSeedsPerMoveSeed == kSeedsPerMoveSeed - 1) {
+    MoveSimulation simulation(seed, mutation);
+    simulation.run_random_moves();
+    return simulation.get_result();
+  }
   Simulation simulation(generate_profile(seed), mutation);
   simulation.inject_random_faults();
   return simulation.finish_run();
