@@ -10,7 +10,7 @@
 
 namespace pairstore {
 
-// The unit of damage and repair: a record's header, one sector of a write, or any other payload.
+// The unit of damage and repair: part of a header, one sector of a write, or any other payload.
 struct ChecksummedRange {
   uint64_t offset;  // In the journal.
   uint32_t size;
@@ -38,7 +38,6 @@ class DamageTable {
   void resolve_damage(uint64_t offset, const Result<ByteSpan>& result);
 
   [[nodiscard]] size_t get_range_count() const { return entries_.size(); }
-  [[nodiscard]] bool is_damaged(uint64_t offset) const { return entries_.contains(offset); }
   // Returns the first range at or after begin_offset, and the later ones that start within
   // max_distance bytes of it, before the next multiple of lap_size.
   [[nodiscard]] std::vector<ChecksummedRange> list_nearby_ranges(uint64_t begin_offset,

@@ -15,8 +15,7 @@ uint32_t compute_prefix_crc(const RecordHeader& header) {
   return compute_crc32c(view_struct_bytes(header).subspan(sizeof(header.crc)));
 }
 
-uint32_t compute_record_crc(const RecordHeader& header, ByteSpan payload) {
-  const uint32_t prefix_crc = compute_prefix_crc(header);
+uint32_t compute_record_crc(const RecordHeader& header, ByteSpan payload, uint32_t prefix_crc) {
   return header.type == RecordType::kPadding ? prefix_crc : compute_crc32c(payload, prefix_crc);
 }
 
@@ -71,8 +70,7 @@ Record JournalRing::append_record(RecordHeader header,
     record_probe("journal.wrap_padding");
     append_padding(header.epoch, padding_size);
   }
-  fill_payload(get_rest_of_lap(head_.offset).subspan(sizeof(RecordHeader), payload_size));
-  return link_record(header);
+  return link_record(header, fill_payload);
 }
 
 Record JournalRing::append_record(const RecordHeader& header, ByteSpan payload) {
@@ -113,8 +111,11 @@ std::expected<Record, ChainEnd> JournalRing::extend_chain(uint64_t end_offset) {
   if (!can_follow_head(header)) return std::unexpected(ChainEnd::kInvalid);
   const Record record = make_record(head_.offset, header);
   if (record.end.offset > end_offset) return std::unexpected(ChainEnd::kIncomplete);
-  if (compute_and_store_crcs(record) != header.crc) return std::unexpected(ChainEnd::kInvalid);
-  add_live_record(record);
+  const uint32_t prefix_crc = compute_prefix_crc(header);
+  if (compute_and_store_crcs(record, prefix_crc) != header.crc) {
+    return std::unexpected(ChainEnd::kInvalid);
+  }
+  add_live_record(record, prefix_crc);
   return record;
 }
 
@@ -123,7 +124,8 @@ bool JournalRing::try_append_copy(ByteSpan bytes) {
   const auto header = consume_struct<RecordHeader>(payload);
   return header && can_follow_head(*header) &&
          bytes.size() == get_record_size(header->get_payload_size()) &&
-         compute_record_crc(*header, payload.first(header->get_payload_size())) == header->crc &&
+         compute_record_crc(*header, payload.first(header->get_payload_size()),
+                            compute_prefix_crc(*header)) == header->crc &&
          store_bytes(head_.offset, bytes) && extend_chain(head_.offset + bytes.size());
 }
 
@@ -132,11 +134,11 @@ std::optional<Record> JournalRing::read_record(Lsn lsn) const {
   const size_t index = lsn - tail_.lsn - 1;
   const uint64_t offset = index == 0 ? tail_.offset : live_records_[index - 1].end_offset;
   const RecordHeader header = get_header(offset);
-  if (compute_crc32c(view_struct_bytes(header)) != live_records_[index].header_crc) {
-    return std::nullopt;
-  }
+  const LiveRecord& live = live_records_[index];
+  if (header.crc != live.crc || compute_prefix_crc(header) != live.prefix_crc) return std::nullopt;
   const Record record = make_record(offset, header);
-  if (has_sectors(header) || compute_record_crc(header, record.payload) == header.crc)
+  if (has_sectors(header) ||
+      compute_record_crc(header, record.payload, live.prefix_crc) == live.crc)
     return record;
   return std::nullopt;
 }
@@ -170,9 +172,10 @@ bool JournalRing::can_follow_head(const RecordHeader& header) const {
          record_size <= get_free_bytes();
 }
 
-uint32_t JournalRing::compute_and_store_crcs(const Record& record) {
-  if (!has_sectors(record.header)) return compute_record_crc(record.header, record.payload);
-  uint32_t crc = compute_prefix_crc(record.header);
+uint32_t JournalRing::compute_and_store_crcs(const Record& record, uint32_t prefix_crc) {
+  if (!has_sectors(record.header))
+    return compute_record_crc(record.header, record.payload, prefix_crc);
+  uint32_t crc = prefix_crc;
   uint32_t* sector_crc = &get_sector_crc(record.payload_offset);
   for (ByteSpan rest = record.payload; !rest.empty(); rest = rest.subspan(kSectorSize)) {
     *sector_crc = compute_crc32c(rest.first(kSectorSize));
@@ -181,25 +184,28 @@ uint32_t JournalRing::compute_and_store_crcs(const Record& record) {
   return crc;
 }
 
-void JournalRing::add_live_record(const Record& record) {
-  live_records_.push_back({.end_offset = record.end.offset,
-                           .crc = record.header.crc,
-                           .header_crc = compute_crc32c(view_struct_bytes(record.header))});
+void JournalRing::add_live_record(const Record& record, uint32_t prefix_crc) {
+  live_records_.push_back(
+      {.end_offset = record.end.offset, .crc = record.header.crc, .prefix_crc = prefix_crc});
   head_ = record.end;
 }
 
 bool JournalRing::verify_record(uint64_t offset, const LiveRecord& live) {
   const RecordHeader header = get_header(offset);
-  const ChecksummedRange header_range{offset, sizeof(header), live.header_crc};
-  if (!header_range.is_content_correct(view_struct_bytes(header))) {
-    damage_table_.report_damage(header_range);
+  if (header.crc != live.crc) {
+    damage_table_.report_damage(
+        {offset, sizeof(header.crc), compute_crc32c(view_struct_bytes(live.crc))});
+    return false;
+  }
+  if (compute_prefix_crc(header) != live.prefix_crc) {
+    damage_table_.report_damage(
+        {offset + sizeof(header.crc), sizeof(header) - sizeof(header.crc), live.prefix_crc});
     return false;
   }
   const Record record = make_record(offset, header);
-  if (compute_record_crc(header, record.payload) == live.crc) return true;
+  if (compute_record_crc(header, record.payload, live.prefix_crc) == live.crc) return true;
   if (!has_sectors(header)) {
-    damage_table_.report_damage(
-        {record.payload_offset, header.length, live.crc, compute_prefix_crc(header)});
+    damage_table_.report_damage({record.payload_offset, header.length, live.crc, live.prefix_crc});
     return false;
   }
   for (uint64_t start = record.payload_offset; start < live.end_offset; start += kSectorSize) {
@@ -236,16 +242,21 @@ Record JournalRing::make_record(uint64_t offset, const RecordHeader& header) con
 void JournalRing::append_padding(Epoch epoch, uint64_t record_size) {
   link_record({.epoch = epoch,
                .length = static_cast<uint32_t>(record_size - sizeof(RecordHeader)),
-               .type = RecordType::kPadding});
+               .type = RecordType::kPadding},
+              [](MutableByteSpan /*payload*/) {});
 }
 
-Record JournalRing::link_record(RecordHeader header) {
+Record JournalRing::link_record(RecordHeader header,
+                                absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
   header.lsn = head_.lsn + 1;
   header.previous_crc = static_cast<uint32_t>(head_.crc);
+  // After fill_payload, this load of the header would wait for the payload's cache misses.
+  const uint32_t prefix_crc = compute_prefix_crc(header);
   Record record = make_record(head_.offset, header);
-  record.end.crc = record.header.crc = compute_and_store_crcs(record);
+  fill_payload(get_rest_of_lap(head_.offset).subspan(sizeof(header), record.payload.size()));
+  record.end.crc = record.header.crc = compute_and_store_crcs(record, prefix_crc);
   std::memcpy(get_rest_of_lap(head_.offset).data(), &record.header, sizeof(header));
-  add_live_record(record);
+  add_live_record(record, prefix_crc);
   return record;
 }
 

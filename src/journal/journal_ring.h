@@ -85,13 +85,13 @@ class JournalRing {
   struct LiveRecord {
     uint64_t end_offset;
     uint32_t crc;
-    uint32_t header_crc;  // Of the whole header.
+    uint32_t prefix_crc;  // Of the header after its crc member.
   };
 
   [[nodiscard]] bool can_follow_head(const RecordHeader& header) const;
   // Also stores the checksum of each sector of a write.
-  uint32_t compute_and_store_crcs(const Record& record);
-  void add_live_record(const Record& record);
+  uint32_t compute_and_store_crcs(const Record& record, uint32_t prefix_crc);
+  void add_live_record(const Record& record, uint32_t prefix_crc);
   [[nodiscard]] bool verify_record(uint64_t offset, const LiveRecord& live);
   [[nodiscard]] uint32_t& get_sector_crc(uint64_t offset) const;
   [[nodiscard]] MutableByteSpan get_rest_of_lap(uint64_t offset) const {
@@ -100,7 +100,7 @@ class JournalRing {
   [[nodiscard]] RecordHeader get_header(uint64_t offset) const;
   [[nodiscard]] Record make_record(uint64_t offset, const RecordHeader& header) const;
   void append_padding(Epoch epoch, uint64_t record_size);
-  Record link_record(RecordHeader header);
+  Record link_record(RecordHeader header, absl::FunctionRef<void(MutableByteSpan)> fill_payload);
 
   MutableByteSpan memory_;
   JournalPosition head_;

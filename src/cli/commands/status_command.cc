@@ -46,6 +46,14 @@ void append_pool_notes(const Json& pool, Table& notes) {
     add_note("Checkpoints fail, so writes wait once the journal is full: " +
              get_text("checkpoint_obstacle"));
   }
+  if (!get_text("mirror_obstacle").empty()) {
+    add_note("The mirror is not in sync: " + get_text("mirror_obstacle"));
+  }
+  if (pool["journal_damaged_range_count"] != 0) {
+    add_note(
+        "The journal is damaged, and reads and checkpoints wait for an intact copy: start both "
+        "controllers and every shelf");
+  }
   if (!pool["takeover_possible"].get<bool>()) {
     add_note("Takeover is not possible: " + get_text("takeover_obstacle"));
   } else if (!get_text("handover_veto").empty()) {

@@ -1,6 +1,7 @@
 // Lets a controller read bytes of its partner's journal, to repair its own.
 #pragma once
 
+#include "base/task.h"
 #include "ha/detection/partner_monitor.h"
 #include "journal/journal_ring.h"
 

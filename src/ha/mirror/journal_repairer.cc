@@ -8,7 +8,7 @@ namespace {
 
 // Per detection.heartbeat_interval. It holds the event loop for about 0.1 ms.
 constexpr uint64_t kScrubBytesPerTick = kMiB;
-constexpr uint64_t kMaxRangeGroupSpan = 128 * kKiB;
+constexpr uint64_t kMaxAttemptSpan = 128 * kKiB;
 
 }  // namespace
 
@@ -43,11 +43,11 @@ Task<> JournalRepairer::run_repairs() {
   while (true) {
     co_await condition_.wait_until([this] { return damage_.get_range_count() > 0; });
     for (uint64_t offset = 0;;) {
-      const RangeGroup group =
-          damage_.list_nearby_ranges(offset, kMaxRangeGroupSpan, ring_.get_capacity());
-      if (group.empty()) break;
-      co_await repair_group(group);
-      offset = group.back().get_end_offset();
+      const auto ranges = damage_.list_nearby_ranges(offset, kMaxAttemptSpan, ring_.get_capacity());
+      if (ranges.empty()) break;
+      offset = ranges.back().get_end_offset();
+      Attempt attempt{.offset = ranges.front().offset, .end_offset = offset, .ranges = ranges};
+      co_await run_attempt(attempt);
     }
     if (damage_.get_range_count() == 0) {
       has_logged_wait_ = false;
@@ -57,41 +57,41 @@ Task<> JournalRepairer::run_repairs() {
   }
 }
 
-Task<> JournalRepairer::repair_group(const RangeGroup& group) {
+Task<> JournalRepairer::run_attempt(Attempt& attempt) {
+  // The damage can be transient, or limited to the copy that a reader has made.
+  restore_ranges(attempt, attempt.offset,
+                 ring_.get_contiguous_bytes(attempt.offset, attempt.end_offset), "a second read");
+  if (attempt.ranges.empty()) co_return;
+
   // A copy that lacks a record which is not committed yet can still receive it.
   const uint64_t committed_offset = node_.replica.committed.offset;
-  std::vector<Task<bool>> reads;
-  reads.push_back(repair_from_partner(group));
-  for (size_t index = 0; owner_ && index < kShelfCount; ++index) {
-    reads.push_back(repair_from_log_disk(group, index));
+  const size_t log_disk_count = owner_ ? kShelfCount : 0;
+  attempt.pending_read_count = 1 + log_disk_count;
+  std::vector<Task<>> reads;
+  reads.push_back(repair_from_partner(attempt));
+  for (size_t index = 0; index < log_disk_count; ++index) {
+    reads.push_back(repair_from_log_disk(attempt, index));
   }
-  bool has_read_all_copies = true;
-  for (const Task<bool>& read : reads) {
-    const bool is_read = co_await read;
-    has_read_all_copies = has_read_all_copies && is_read;
-  }
-  // The damage can also be transient, or limited to the copy that a reader made.
-  const uint64_t offset = group.front().offset;
-  restore_ranges(group, offset, ring_.get_contiguous_bytes(offset, group.back().get_end_offset()),
-                 "a second read");
-  for (const ChecksummedRange& range : group) {
-    if (!damage_.is_damaged(range.offset)) continue;
-    handle_failed_repair(range, range.offset < committed_offset, has_read_all_copies);
+  co_await condition_.wait_until(
+      [&] { return attempt.ranges.empty() || attempt.pending_read_count == 0; });
+  for (const ChecksummedRange& range : attempt.ranges) {
+    handle_failed_repair(range, range.offset < committed_offset, attempt.has_read_all_copies);
   }
 }
 
-Task<bool> JournalRepairer::repair_from_partner(const RangeGroup& group) {
-  const uint64_t offset = group.front().offset;
+Task<> JournalRepairer::repair_from_partner(Attempt& attempt) {
   const Result<Bytes> copy =
-      co_await read_partner_journal(node_.runtime, node_.get_settings(), node_.partner, offset,
-                                    group.back().get_end_offset() - offset);
-  if (copy) restore_ranges(group, offset, *copy, "the journal of " + node_.get_partner_name());
-  co_return copy.has_value();
+      co_await read_partner_journal(node_.runtime, node_.get_settings(), node_.partner,
+                                    attempt.offset, attempt.end_offset - attempt.offset);
+  if (copy) {
+    restore_ranges(attempt, attempt.offset, *copy, "the journal of " + node_.get_partner_name());
+  }
+  finish_read(attempt, copy.has_value());
 }
 
-Task<bool> JournalRepairer::repair_from_log_disk(const RangeGroup& group, size_t shelf_index) {
-  const uint64_t offset = align_down(group.front().offset, kBlockSize);
-  const uint64_t size = align_up(group.back().get_end_offset(), kBlockSize) - offset;
+Task<> JournalRepairer::repair_from_log_disk(Attempt& attempt, size_t shelf_index) {
+  const uint64_t offset = align_down(attempt.offset, kBlockSize);
+  const uint64_t size = align_up(attempt.end_offset, kBlockSize) - offset;
   const ShelfRequest request{.offset = offset % ring_.get_capacity(),
                              .length = static_cast<uint32_t>(size),
                              .disk_index = kLogDiskIndex,
@@ -99,18 +99,29 @@ Task<bool> JournalRepairer::repair_from_log_disk(const RangeGroup& group, size_t
   Completion<Result<ByteSpan>> completion;
   owner_->reservation.send_request(shelf_index, request, {}, completion.make_callback());
   const Result<ByteSpan> copy = co_await completion;
-  if (!copy || copy->size() != size) co_return false;
-  restore_ranges(group, offset, *copy, "the disk log on " + node_.shelves[shelf_index]->get_name());
-  co_return true;
+  const bool has_succeeded = copy && copy->size() == size;
+  if (has_succeeded) {
+    restore_ranges(attempt, offset, *copy,
+                   "the disk log on " + node_.shelves[shelf_index]->get_name());
+  }
+  finish_read(attempt, has_succeeded);
 }
 
-void JournalRepairer::restore_ranges(const RangeGroup& group, uint64_t copy_offset, ByteSpan copy,
+void JournalRepairer::finish_read(Attempt& attempt, bool has_succeeded) {
+  --attempt.pending_read_count;
+  if (!has_succeeded) attempt.has_read_all_copies = false;
+  condition_.notify_all();
+}
+
+void JournalRepairer::restore_ranges(Attempt& attempt, uint64_t copy_offset, ByteSpan copy,
                                      std::string_view source_name) {
   size_t restored_count = 0;
-  for (const ChecksummedRange& range : group) {
-    if (!damage_.is_damaged(range.offset)) continue;
+  for (const ChecksummedRange& range : std::exchange(attempt.ranges, {})) {
     const Bytes bytes = copy_bytes(copy.subspan(range.offset - copy_offset, range.size));
-    if (!range.is_content_correct(bytes)) continue;
+    if (!range.is_content_correct(bytes)) {
+      attempt.ranges.push_back(range);
+      continue;
+    }
     record_probe("journal.damage_repaired");
     ring_.restore_bytes(range.offset, bytes);
     ++restored_count;
@@ -121,7 +132,7 @@ void JournalRepairer::restore_ranges(const RangeGroup& group, uint64_t copy_offs
   logger_.log_warning(
       "repaired {} damaged ranges near journal offset {} from {}; check the memory or device that "
       "holds the journal",
-      restored_count, group.front().offset, source_name);
+      restored_count, attempt.offset, source_name);
 }
 
 void JournalRepairer::handle_failed_repair(const ChecksummedRange& range, bool was_committed,

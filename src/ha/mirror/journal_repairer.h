@@ -28,17 +28,22 @@ class JournalRepairer {
   ~JournalRepairer();
 
  private:
-  // Damaged ranges in order, which one read from each copy covers.
-  using RangeGroup = std::vector<ChecksummedRange>;
+  // One attempt to repair nearby ranges, with one read from each copy.
+  struct Attempt {
+    uint64_t offset;
+    uint64_t end_offset;
+    std::vector<ChecksummedRange> ranges;  // Those that are not restored yet.
+    size_t pending_read_count = 0;
+    bool has_read_all_copies = true;
+  };
 
   void scrub_next_records();
   Task<> run_repairs();
-  Task<> repair_group(const RangeGroup& group);
-  // Returns false if the partner did not answer.
-  Task<bool> repair_from_partner(const RangeGroup& group);
-  // Returns false if the log disk could not be read.
-  Task<bool> repair_from_log_disk(const RangeGroup& group, size_t shelf_index);
-  void restore_ranges(const RangeGroup& group, uint64_t copy_offset, ByteSpan copy,
+  Task<> run_attempt(Attempt& attempt);
+  Task<> repair_from_partner(Attempt& attempt);
+  Task<> repair_from_log_disk(Attempt& attempt, size_t shelf_index);
+  void finish_read(Attempt& attempt, bool has_succeeded);
+  void restore_ranges(Attempt& attempt, uint64_t copy_offset, ByteSpan copy,
                       std::string_view source_name);
   void handle_failed_repair(const ChecksummedRange& range, bool was_committed,
                             bool has_read_all_copies);

@@ -25,13 +25,11 @@ MirrorReceiver::MirrorReceiver(const NodeContext& node, std::unique_ptr<Connecti
 }
 
 Status MirrorReceiver::check_start(const proto::MailboxRecord& record) const {
-  const FeatureLevel level = get_feature_level(start_);
-  if (level < kMinMirrorFeatureLevel || level > kSupportedFeatureLevel) {
+  if (get_feature_level(start_) > kSupportedFeatureLevel) {
     return make_error(
         ErrorCode::kFailedPrecondition,
-        "the pool is at feature level {}, but {} mirrors levels {} to {}; upgrade the "
-        "controller with the older release",
-        level, node_.get_name(), kMinMirrorFeatureLevel, kSupportedFeatureLevel);
+        "the pool is at feature level {0}, but {1} supports levels up to {2}; upgrade {1}",
+        get_feature_level(start_), node_.get_name(), kSupportedFeatureLevel);
   }
   const auto expected_state =
       start_.is_continuation() ? proto::MIRROR_STATE_IN_SYNC : proto::MIRROR_STATE_RESYNCING;

@@ -66,6 +66,15 @@ Json describe_progress(bool is_running, const proto::Progress& progress) {
   return {{"completed_bytes", progress.completed_bytes()}, {"total_bytes", progress.total_bytes()}};
 }
 
+uint64_t sum_over_controllers(const PoolView& view,
+                              uint64_t (proto::PoolStatus::*get_value)() const) {
+  uint64_t sum = 0;
+  for (const Result<proto::PoolStatus>& reply : view.replies) {
+    if (reply) sum += std::invoke(get_value, *reply);
+  }
+  return sum;
+}
+
 Json describe_pool(const PoolView& view) {
   const proto::PoolStatus& reply = view.get_best_reply();
   const auto [pool, settings] = get_running_configuration(view.pool, reply);
@@ -85,6 +94,7 @@ Json describe_pool(const PoolView& view) {
           {"epoch", view.record.epoch()},
           {"state", offline_reason.empty() ? "online" : "offline"},
           {"mirror_state", format_mirror_state(view.record.mirror_state())},
+          {"mirror_obstacle", reply.mirror_obstacle()},
           {"reason", offline_reason},
           {"owner_unreachable", view.is_owner_unreachable},
           {"takeover_possible", takeover_obstacle.empty()},
@@ -95,6 +105,12 @@ Json describe_pool(const PoolView& view) {
           {"checkpoint_obstacle", reply.checkpoint_obstacle()},
           {"journal_used_bytes", reply.journal_used_bytes()},
           {"journal_size_bytes", journal_size_bytes},
+          {"journal_damaged_range_count",
+           sum_over_controllers(view, &proto::PoolStatus::journal_damaged_range_count)},
+          {"journal_repaired_range_count",
+           sum_over_controllers(view, &proto::PoolStatus::journal_repaired_range_count)},
+          {"journal_lost_range_count",
+           sum_over_controllers(view, &proto::PoolStatus::journal_lost_range_count)},
           {"used_bytes", reply.used_bytes()},
           {"capacity_bytes", pool.capacity_bytes},
           {"nearly_full", reply.used_bytes() > pool.capacity_bytes * kNearlyFullPercent / 100},
@@ -114,8 +130,7 @@ Json describe_pool(const PoolView& view) {
           {"hosts_without_partner_path", list_hosts_without_path(view, 1 - owner_index)},
           {"session_count", reply.session_count()},
           {"duplicate_request_count", reply.duplicate_request_count()},
-          {"relay_count", view.replies[0].value_or(proto::PoolStatus()).relay_count() +
-                              view.replies[1].value_or(proto::PoolStatus()).relay_count()}};
+          {"relay_count", sum_over_controllers(view, &proto::PoolStatus::relay_count)}};
 }
 
 }  // namespace

@@ -121,6 +121,12 @@ void add_controller_metrics(const PoolLocator& pool, const proto::PoolStatus& st
   metrics.add_gauge("pool_serving", "1 if this controller serves the pool.", status.is_serving());
   metrics.add_gauge("pool_takeover_ready", "1 if this controller could take the pool over now.",
                     !status.is_serving() && status.takeover_obstacle().empty());
+  metrics.add_gauge("pool_journal_damaged_ranges", "Damaged journal ranges that await a repair.",
+                    status.journal_damaged_range_count());
+  metrics.add_counter("pool_journal_repaired_ranges_total", "Journal ranges restored from a copy.",
+                      status.journal_repaired_range_count());
+  metrics.add_counter("pool_journal_lost_ranges_total", "Journal ranges damaged in every copy.",
+                      status.journal_lost_range_count());
   metrics.add_gauge("pool_link_up", "1 if the partner's link heartbeats arrive.",
                     status.is_link_up());
   metrics.add_gauge("pool_partner_watchdog_up", "1 if the partner's watchdog reports.",
