@@ -673,11 +673,18 @@ components:
       properties:
         name: {type: string}
         read_only: {type: boolean}
+        allow_duplicate_writes: {type: boolean, description: Absent if false.}
+        needs_remap:
+          type: boolean
+          description: Data loss was accepted, so NVMe requests fail until the volume is mapped again. Absent if false.
     NewMapping:
       type: object
       additionalProperties: false
       properties:
         read_only: {type: boolean}
+        allow_duplicate_writes:
+          type: boolean
+          description: Lets a host with an NQN write a shared volume, although a retry can be applied twice.
     Sharing:
       type: object
       additionalProperties: false

@@ -1,6 +1,7 @@
 #include "controller/admin_service.h"
 
 #include "config/settings_table.h"
+#include "ha/ownership_record.h"
 
 namespace pairstore {
 namespace {
@@ -95,8 +96,11 @@ Task<> AdminService::wait_for_host_paths() {
   const Settings::Detection& detection = options_.pool.get_settings().detection;
   const TimePoint deadline = clock_.get_time() + detection.host_timeout;
   router_.update_paths();
-  while (router_.is_serving() && clock_.get_time() < deadline &&
-         !router_.get_paths().list_hosts_without_partner().empty()) {
+  const auto is_only_obstacle = [this] {
+    return router_.is_serving() && is_in_sync(coordinator_.get_record()) &&
+           !router_.get_paths().list_hosts_without_partner().empty();
+  };
+  while (clock_.get_time() < deadline && is_only_obstacle()) {
     co_await sleep_for(clock_, detection.heartbeat_interval);
   }
 }

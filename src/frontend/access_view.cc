@@ -15,11 +15,16 @@ AccessView build_access_view(const PoolState& state) {
     HostView& host = view.hosts.emplace_back();
     host.record = record;
     for (const Volume& volume : access.select_mapped_volumes(record.credential_id(), "")) {
+      const CredentialId id = record.credential_id();
+      const bool is_refused = !access.check_stock_request(id, volume.id(), /*is_write=*/false);
+      const bool is_read_only =
+          !access.check_mapping(id, volume.id(), /*is_write=*/true) ||
+          (!is_refused && !access.check_stock_request(id, volume.id(), /*is_write=*/true));
       host.volumes[volume.id()] = {.name = volume.name(),
                                    .uuid = Uuid::from_bytes(volume.uuid()).value_or(Uuid()),
                                    .size_bytes = volume.size_bytes(),
-                                   .is_read_only = !access.check_mapping(
-                                       record.credential_id(), volume.id(), /*is_write=*/true)};
+                                   .is_read_only = is_read_only,
+                                   .is_refused = is_refused};
     }
   }
   return view;

@@ -14,7 +14,8 @@ namespace {
 std::string find_host_name(const PoolState& state, CredentialId credential_id, ClientId client_id,
                            VolumeId volume_id) {
   const AccessControl& access = state.get_access();
-  if (client_id != 0 && !state.get_sessions().check_owner(client_id, credential_id)) return "";
+  const bool needs_session = client_id != 0 || credential_id == kAdministratorCredentialId;
+  if (needs_session && !state.get_sessions().check_owner(client_id, credential_id)) return "";
   if (credential_id != kAdministratorCredentialId) {
     if (access.select_mapped_volumes(credential_id, "").empty()) return "";
     return std::string(access.get_host_name(credential_id));
@@ -28,7 +29,9 @@ std::string find_host_name(const PoolState& state, CredentialId credential_id, C
       std::ranges::none_of(access.get_claims().list_session_volumes(client_id), is_named)) {
     return "";
   }
-  return fmt::format("{} (client {})", kAdministratorHostName, client_id);
+  const std::string_view writer_name = access.get_writer_name(client_id);
+  if (writer_name != kAdministratorHostName) return std::string(writer_name);
+  return fmt::format("{} (client {})", kAdministratorHostName, client_id);  // It has no origin.
 }
 
 }  // namespace

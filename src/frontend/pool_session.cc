@@ -2,6 +2,7 @@
 
 #include "frontend/flow_control.h"
 #include "protocol/frame.h"
+#include "protocol/host_rules.h"
 
 namespace pairstore {
 
@@ -15,7 +16,10 @@ PoolSession::PoolSession(Options options)
 void PoolSession::open() {
   // The channel does not accept a request while it sends a reply.
   fence_timer_ = options_.clock.create_timer([this] { fence_earlier_sessions(); });
-  submit_message(HostOpcode::kOpenSession, options_.identity, [this](ByteSpan grant) {
+  proto::OpenSession request;
+  request.set_instance_name(kStockInstanceName);
+  request.set_incarnation(options_.incarnation);
+  submit_message(HostOpcode::kOpenSession, request, [this](ByteSpan grant) {
     client_id_ = parse_message<proto::SessionGrant>(grant).value().client_id();
     fence_timer_->start(Duration::zero());
   });

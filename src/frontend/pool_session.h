@@ -22,7 +22,7 @@ class PoolSession {
     Clock& clock;
     PoolPort& port;
     Principal principal;
-    proto::OpenSession identity;
+    uint64_t incarnation;  // Random.
     // Neither of these may destroy the session.
     Callback<> on_change;  // can_submit() has changed.
     Callback<const Error&> on_failure;

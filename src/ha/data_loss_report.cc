@@ -23,7 +23,8 @@ std::string describe_data_loss(std::string_view pool_name, const JournalRing& ri
                                const JournalPosition& committed) {
   return fmt::format(
       "pool {} was rolled back to LSN {}: {} an unknown number of later acknowledged writes may be "
-      "lost; hosts must attach again and verify their data",
+      "lost; hosts must attach again and verify their data; NVMe hosts get errors until "
+      "'pairstore volume map' is repeated",
       pool_name, ring.get_head().lsn, describe_known_loss(ring, committed));
 }
 

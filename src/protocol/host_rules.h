@@ -38,6 +38,24 @@ inline Status validate_host_record(const proto::HostRecord& host) {
 
 inline bool is_host_deleted(const proto::HostRecord& host) { return host.credential_id() == 0; }
 
+// A stock host uses its operating system's initiator. Its requests have no IDs, so the pool cannot
+// recognize a retry, and it knows nothing of moves or data generations.
+inline bool can_be_stock_host(const proto::HostRecord& host) { return !host.nqn().empty(); }
+
+// Of the sessions that controllers hold for stock hosts. Release 0.1.0 has stored this value.
+inline constexpr const char* kStockInstanceName = "nvme";
+
+inline std::unexpected<Error> make_duplicate_write_error(ErrorCode code,
+                                                         std::string_view volume_name,
+                                                         std::string_view host_name) {
+  return make_error(code,
+                    "host '{1}' may not write '{0}' over NVMe while it is shared, because a "
+                    "retried write can be applied twice and undo another host's write; map it "
+                    "with --read-only, or accept that with 'pairstore volume map {0} {1} "
+                    "--allow-duplicate-writes'",
+                    volume_name, host_name);
+}
+
 inline std::unexpected<Error> make_missing_host_error(std::string_view name) {
   return make_error(ErrorCode::kNotFound,
                     "host '{}' is not registered; 'pairstore host list' shows the hosts", name);

@@ -8,6 +8,7 @@ struct MappingArguments {
   std::string volume_name;
   std::string host_name;
   bool is_read_only = false;
+  bool allows_duplicate_writes = false;
 
   [[nodiscard]] std::string get_path(std::string_view suffix) const {
     return make_resource_path("volumes", volume_name, suffix);
@@ -18,8 +19,10 @@ struct MappingArguments {
 };
 
 Result<Json> map_volume(const ApiCaller& api, const MappingArguments& arguments) {
-  return api.send_request("PUT", arguments.get_mapping_path(),
-                          {{"read_only", arguments.is_read_only}});
+  Json body{{"read_only", arguments.is_read_only}};
+  // A manager of release 0.1.0 refuses the key.
+  if (arguments.allows_duplicate_writes) body["allow_duplicate_writes"] = true;
+  return api.send_request("PUT", arguments.get_mapping_path(), body);
 }
 
 Result<Json> unmap_volume(const ApiCaller& api, const MappingArguments& arguments) {
@@ -65,6 +68,8 @@ void add_mapping_commands(Command& volume) {
     command.add_option("HOST", arguments->host_name, "Host name").set_required();
   }
   map.add_flag("--read-only", arguments->is_read_only, "Refuse the host's writes");
+  map.add_flag("--allow-duplicate-writes", arguments->allows_duplicate_writes,
+               "Let the host write a shared volume over NVMe, which can apply a retry twice");
   claim.add_option("--host", arguments->host_name, "The new writer").set_required();
 }
 

@@ -39,7 +39,9 @@ std::string format_limits(const Json& limits) {
 std::string format_hosts(const Json& volume) {
   std::vector<std::string> parts;
   for (const Json& host : volume["hosts"]) {
-    parts.push_back(host["name"].get<std::string>() + (host["read_only"].get<bool>() ? ":ro" : ""));
+    parts.push_back(host["name"].get<std::string>() + (host["read_only"].get<bool>() ? ":ro" : "") +
+                    (host.value("allow_duplicate_writes", false) ? ":dup" : "") +
+                    (host.value("needs_remap", false) ? ":remap" : ""));
   }
   return parts.empty() ? "-" : fmt::to_string(fmt::join(parts, ","));
 }

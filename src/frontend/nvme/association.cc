@@ -8,9 +8,6 @@ namespace {
 // The keep-alive timeout only frees resources here, so a host that stalls keeps its paths.
 constexpr Duration kKeepAliveGracePeriod = std::chrono::seconds(10);
 
-// Each session of a host fences its earlier ones with this name.
-constexpr const char* kInstanceName = "nvme";
-
 // A command that needs several requests.
 struct Batch {
   size_t unanswered_count;
@@ -22,15 +19,13 @@ struct Batch {
 std::unique_ptr<PoolSession> create_host_session(Subsystem& subsystem, const HostIdentity& host,
                                                  Callback<> on_change,
                                                  Callback<const Error&> on_failure) {
-  proto::OpenSession identity;
-  identity.set_instance_name(kInstanceName);
-  identity.set_incarnation(subsystem.runtime.generate_random());
-  return std::make_unique<PoolSession>(PoolSession::Options{.clock = subsystem.runtime,
-                                                            .port = subsystem.port,
-                                                            .principal = host.get_principal(),
-                                                            .identity = identity,
-                                                            .on_change = std::move(on_change),
-                                                            .on_failure = std::move(on_failure)});
+  return std::make_unique<PoolSession>(
+      PoolSession::Options{.clock = subsystem.runtime,
+                           .port = subsystem.port,
+                           .principal = host.get_principal(),
+                           .incarnation = subsystem.runtime.generate_random(),
+                           .on_change = std::move(on_change),
+                           .on_failure = std::move(on_failure)});
 }
 
 Association::Association(Subsystem& subsystem, std::optional<HostIdentity> host, Queue& admin_queue,
@@ -79,8 +74,15 @@ void Association::handle_io_command(Queue& queue, const Command& command, ByteSp
     return;
   }
   const auto requests = translate_io_command(command, data, PoolSession::kMaxBatchSize);
-  if (!requests || requests->empty()) {
-    queue.connection->send_response(command.id, requests ? StatusCode::kSuccess : requests.error());
+  if (!requests) {
+    queue.connection->send_response(command.id, requests.error());
+    return;
+  }
+  if (requests->empty()) {
+    // A successful Flush would confirm writes that an accepted data loss has discarded.
+    const bool is_refused = admin_.is_namespace_refused(command.namespace_id);
+    queue.connection->send_response(command.id,
+                                    is_refused ? StatusCode::kAccessDenied : StatusCode::kSuccess);
     return;
   }
   const auto batch = requests->size() > 1 ? std::make_shared<Batch>(requests->size()) : nullptr;

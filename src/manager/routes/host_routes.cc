@@ -56,11 +56,35 @@ Result<ApiResponse> change_host(Manager& manager, const ApiRequest& request,
       manager.hosts.update_host(request.parameters.at("name"), update_existing, request.timeout));
 }
 
+// Skips a pool that does not answer. It refuses the writes instead.
+Status check_shared_volumes(Manager& manager, const std::string& host_name, Duration timeout) {
+  const Result<Membership> membership = manager.catalog.read_membership();
+  if (!membership) return forward_error(membership);
+  for (const auto& contents :
+       manager.pools.query_pools(membership->list_member_pools(), {}, timeout)) {
+    if (!contents) continue;
+    for (const proto::VolumeInfo& volume : contents->volumes()) {
+      const auto is_conflict = [&host_name](const proto::VolumeAccess::Mapping& mapping) {
+        return mapping.host_name() == host_name && !mapping.is_read_only() &&
+               !mapping.allows_duplicate_writes();
+      };
+      if (volume.access().is_shared() &&
+          std::ranges::any_of(volume.access().mappings(), is_conflict)) {
+        return make_duplicate_write_error(ErrorCode::kFailedPrecondition, volume.name(), host_name);
+      }
+    }
+  }
+  return {};
+}
+
 Result<ApiResponse> update_host(Manager& manager, const ApiRequest& request) {
-  return change_host(manager, request, [&request](proto::HostRecord& host) {
+  return change_host(manager, request, [&](proto::HostRecord& host) -> Status {
     ObjectReader body(request.body);
+    const bool was_stock_host = can_be_stock_host(host);
     read_nvme_identity(request, body, host);
-    return body.check_keys();
+    Status status = body.check_keys();
+    if (!status || was_stock_host || !can_be_stock_host(host)) return status;
+    return check_shared_volumes(manager, host.name(), request.timeout / 2);
   });
 }
 

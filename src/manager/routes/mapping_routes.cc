@@ -15,6 +15,8 @@ Result<ApiResponse> map_volume(Manager& manager, const ApiRequest& request) {
   ObjectReader body(request.body);
   proto::AccessCommand command;
   command.mutable_map_volume()->set_is_read_only(body.read_boolean("read_only").value_or(false));
+  command.mutable_map_volume()->set_allows_duplicate_writes(
+      body.read_boolean("allow_duplicate_writes").value_or(false));
   const Status status = body.check_keys();
   const auto host =
       status ? manager.hosts.find_host(request.parameters.at("host")) : forward_error(status);

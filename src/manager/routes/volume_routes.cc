@@ -20,6 +20,8 @@ Json describe_volume(const LocatedVolume& volume) {
   Json hosts = Json::array();
   for (const proto::VolumeAccess::Mapping& mapping : access.mappings()) {
     hosts.push_back({{"name", mapping.host_name()}, {"read_only", mapping.is_read_only()}});
+    if (mapping.allows_duplicate_writes()) hosts.back()["allow_duplicate_writes"] = true;
+    if (mapping.needs_remap()) hosts.back()["needs_remap"] = true;
   }
   Json writers = Json::array();
   for (const proto::VolumeAccess::Writer& writer : access.writers())

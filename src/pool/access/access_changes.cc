@@ -43,8 +43,10 @@ std::string describe_access_command(const PoolState& state, const proto::AccessC
     case proto::AccessCommand::kPutHost:
       return describe_host(command.put_host());
     case proto::AccessCommand::kMapVolume:
-      return fmt::format("map {} to {} {}", name, command.map_volume().host().name(),
-                         command.map_volume().is_read_only() ? "read-only" : "read-write");
+      return fmt::format(
+          "map {} to {} {}{}", name, command.map_volume().host().name(),
+          command.map_volume().is_read_only() ? "read-only" : "read-write",
+          command.map_volume().allows_duplicate_writes() ? ", allowing duplicate writes" : "");
     case proto::AccessCommand::kUnmapHostName:
       return fmt::format("unmap {} from {}", name, command.unmap_host_name());
     case proto::AccessCommand::kIsShared:

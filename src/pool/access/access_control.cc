@@ -59,10 +59,15 @@ proto::VolumeAccess AccessControl::describe_volume(VolumeId volume_id,
   claims_.save_volume(volume_id, includes_client_ids, access);
   const auto mappings = mappings_by_volume_.find(volume_id);
   if (mappings == mappings_by_volume_.end()) return access;
-  for (const auto& [host_name, is_read_only] : mappings->second) {
+  for (const auto& [host_name, options] : mappings->second) {
     proto::VolumeAccess::Mapping& mapping = *access.add_mappings();
     mapping.set_host_name(host_name);
-    mapping.set_is_read_only(is_read_only);
+    mapping.set_is_read_only(options.is_read_only);
+    mapping.set_allows_duplicate_writes(options.allows_duplicate_writes);
+    // The mark is stored for every host, because the lost records may have held its stock identity.
+    mapping.set_needs_remap(
+        options.needs_remap &&
+        (includes_client_ids || can_be_stock_host(*hosts_.find_by_name(host_name))));
   }
   return access;
 }
@@ -72,7 +77,7 @@ std::vector<std::reference_wrapper<const Volume>> AccessControl::select_mapped_v
   std::vector<std::reference_wrapper<const Volume>> selection;
   const auto mappings = mappings_by_credential_.find(credential_id);
   if (mappings == mappings_by_credential_.end()) return selection;
-  for (const auto& [volume_id, is_read_only] : mappings->second) {
+  for (const auto& [volume_id, options] : mappings->second) {
     const Volume& volume = *catalog_.find_by_id(volume_id);
     if (selector.empty() || volume.name() == selector ||
         (selector.ends_with(kSnapshotSeparator) &&
@@ -95,19 +100,34 @@ Status AccessControl::check_credential(CredentialId credential_id) const {
 Status AccessControl::check_mapping(CredentialId credential_id, VolumeId volume_id,
                                     bool is_write) const {
   if (credential_id == kAdministratorCredentialId) return {};
-  if (const auto mappings = mappings_by_credential_.find(credential_id);
-      mappings != mappings_by_credential_.end()) {
-    if (const auto mapping = mappings->second.find(volume_id); mapping != mappings->second.end()) {
-      if (!is_write || !mapping->second) return {};
-      return make_error(ErrorCode::kReadOnly, "volume '{}' is mapped read-only to host '{}'",
-                        catalog_.find_by_id(volume_id)->name(), get_host_name(credential_id));
-    }
+  if (const MappingOptions* mapping = find_mapping(credential_id, volume_id)) {
+    if (!is_write || !mapping->is_read_only) return {};
+    return make_error(ErrorCode::kReadOnly, "volume '{}' is mapped read-only to host '{}'",
+                      catalog_.find_by_id(volume_id)->name(), get_host_name(credential_id));
   }
   if (catalog_.find_by_id(volume_id) == nullptr) return {};
   record_probe("access.unmapped_request");
   return make_error(ErrorCode::kPermissionDenied,
                     "volume ID {} is not mapped to host '{}'; see 'pairstore volume map'",
                     volume_id, get_host_name(credential_id));
+}
+
+Status AccessControl::check_stock_request(CredentialId credential_id, VolumeId volume_id,
+                                          bool is_write) const {
+  const MappingOptions* mapping = find_mapping(credential_id, volume_id);
+  if (mapping == nullptr) return {};
+  if (mapping->needs_remap) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "data loss was accepted after '{0}' was mapped to host '{1}'; unmount it "
+                      "there, and run 'pairstore volume map {0} {1}'",
+                      catalog_.find_by_id(volume_id)->name(), get_host_name(credential_id));
+  }
+  // A host can get its stock identity after the mapping, in a change that no pool may refuse.
+  if (is_write && mapping->excludes_sharing() && claims_.is_shared(volume_id)) {
+    return make_duplicate_write_error(ErrorCode::kReadOnly, catalog_.find_by_id(volume_id)->name(),
+                                      get_host_name(credential_id));
+  }
+  return {};
 }
 
 Status AccessControl::check_write(ClientId client_id, uint64_t sequence_number,
@@ -123,7 +143,7 @@ Status AccessControl::check_write(ClientId client_id, uint64_t sequence_number,
 Status AccessControl::check_movable(const Volume& volume) const {
   const proto::VolumeAccess access = describe_volume(volume.id());
   for (const auto& mapping : access.mappings()) {
-    if (!sessions_.has_nvme_session(hosts_.find_by_name(mapping.host_name())->credential_id()))
+    if (!sessions_.has_stock_session(hosts_.find_by_name(mapping.host_name())->credential_id()))
       continue;
     return make_error(ErrorCode::kReservationConflict,
                       "host '{}' has '{}' attached over NVMe, which cannot follow a move; "
@@ -216,8 +236,7 @@ Status AccessControl::apply_command(const proto::AccessCommand& command, ClientI
       unmap_volume(volume->id(), command.unmap_host_name());
       return {};
     case proto::AccessCommand::kIsShared:
-      set_shared(volume->id(), command.is_shared());
-      return {};
+      return share_volume(*volume, command.is_shared());
     case proto::AccessCommand::kWriterHostName:
       return assign_writer(*volume, command.writer_host_name());
     case proto::AccessCommand::kUnfenceWriterName:
@@ -244,6 +263,27 @@ void AccessControl::replace_session(ClientId client_id, ClientId successor_id) {
 
 void AccessControl::upgrade_writers() {
   claims_.rename_administrator_writers(std::bind_front(&AccessControl::get_writer_name, this));
+}
+
+void AccessControl::upgrade_mappings() {
+  for (auto& [credential_id, mappings] : mappings_by_credential_) {
+    const proto::HostRecord& host = *hosts_.find_by_credential(credential_id);
+    for (auto& [volume_id, options] : mappings) {
+      if (!can_be_stock_host(host) || options.is_read_only || !claims_.is_shared(volume_id))
+        continue;
+      options.allows_duplicate_writes = true;
+      mappings_by_volume_[volume_id][host.name()] = options;
+    }
+  }
+}
+
+void AccessControl::require_remap() {
+  for (auto& [credential_id, mappings] : mappings_by_credential_) {
+    for (auto& [volume_id, options] : mappings) options.needs_remap = true;
+  }
+  for (auto& [volume_id, mappings] : mappings_by_volume_) {
+    for (auto& [host_name, options] : mappings) options.needs_remap = true;
+  }
 }
 
 void AccessControl::fence_writers(const std::string& volume_name) {
@@ -287,10 +327,28 @@ WriterSession AccessControl::get_writer(ClientId client_id, const SessionOwner& 
           .first_client_id = owner.first_client_id};
 }
 
+const MappingOptions* AccessControl::find_mapping(CredentialId credential_id,
+                                                  VolumeId volume_id) const {
+  const auto mappings = mappings_by_credential_.find(credential_id);
+  if (mappings == mappings_by_credential_.end()) return nullptr;
+  const auto mapping = mappings->second.find(volume_id);
+  return mapping == mappings->second.end() ? nullptr : &mapping->second;
+}
+
+Status AccessControl::check_sharing(const Volume& volume, const proto::HostRecord& host,
+                                    const MappingOptions& options) const {
+  if (!catalog_.has_lifetime() || !can_be_stock_host(host) || !options.excludes_sharing())
+    return {};
+  return make_duplicate_write_error(ErrorCode::kFailedPrecondition, volume.name(), host.name());
+}
+
 void AccessControl::load_volume(VolumeId volume_id, const proto::VolumeAccess& access) {
   claims_.load_volume(volume_id, access);
   for (const auto& mapping : access.mappings()) {
-    add_mapping(volume_id, mapping.host_name(), mapping.is_read_only());
+    add_mapping(volume_id, mapping.host_name(),
+                {.is_read_only = mapping.is_read_only(),
+                 .allows_duplicate_writes = mapping.allows_duplicate_writes(),
+                 .needs_remap = mapping.needs_remap()});
   }
 }
 
@@ -329,9 +387,9 @@ Status AccessControl::put_host(const proto::HostRecord& host) {
   if (!is_rotation) claims_.remove_host(host.name());
   const auto mappings = mappings_by_credential_.extract(previous.credential_id());
   if (mappings.empty()) return {};
-  for (const auto& [volume_id, is_read_only] : mappings.mapped()) {
+  for (const auto& [volume_id, options] : mappings.mapped()) {
     if (is_rotation) {
-      add_mapping(volume_id, host.name(), is_read_only);
+      add_mapping(volume_id, host.name(), options);
     } else {
       remove_mapping(volume_id, host.name());
     }
@@ -347,8 +405,25 @@ Status AccessControl::map_volume(const Volume& volume,
   if (host == nullptr || host->registration_id() != command.host().registration_id()) {
     return make_missing_host_error(host_name);
   }
+  const MappingOptions options{
+      .is_read_only = command.is_read_only() || is_snapshot_name(volume.name()),
+      .allows_duplicate_writes = command.allows_duplicate_writes()};
+  if (claims_.is_shared(volume.id())) {
+    if (Status status = check_sharing(volume, *host, options); !status) return status;
+  }
   if (command.is_read_only()) unmap_volume(volume.id(), host_name);
-  add_mapping(volume.id(), host_name, command.is_read_only() || is_snapshot_name(volume.name()));
+  add_mapping(volume.id(), host_name, options);
+  return {};
+}
+
+Status AccessControl::share_volume(const Volume& volume, bool is_shared) {
+  if (is_shared && !claims_.is_shared(volume.id())) {
+    for (const auto& [host_name, options] : mappings_by_volume_[volume.id()]) {
+      Status status = check_sharing(volume, *hosts_.find_by_name(host_name), options);
+      if (!status) return status;
+    }
+  }
+  set_shared(volume.id(), is_shared);
   return {};
 }
 
@@ -377,11 +452,11 @@ Status AccessControl::assign_writer(const Volume& volume, const std::string& hos
 }
 
 void AccessControl::add_mapping(VolumeId volume_id, const std::string& host_name,
-                                bool is_read_only) {
+                                MappingOptions options) {
   const proto::HostRecord* host = hosts_.find_by_name(host_name);
   if (host == nullptr) return;
-  mappings_by_credential_[host->credential_id()][volume_id] = is_read_only;
-  mappings_by_volume_[volume_id][host_name] = is_read_only;
+  mappings_by_credential_[host->credential_id()][volume_id] = options;
+  mappings_by_volume_[volume_id][host_name] = options;
 }
 
 void AccessControl::remove_mapping(VolumeId volume_id, const std::string& host_name) {

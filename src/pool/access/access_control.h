@@ -8,6 +8,15 @@
 
 namespace pairstore {
 
+// See proto::VolumeAccess::Mapping.
+struct MappingOptions {
+  bool is_read_only = false;
+  bool allows_duplicate_writes = false;
+  bool needs_remap = false;
+
+  [[nodiscard]] bool excludes_sharing() const { return !is_read_only && !allows_duplicate_writes; }
+};
+
 // Which host may read and write which volume. It changes only through journal records.
 class AccessControl {
  public:
@@ -37,10 +46,13 @@ class AccessControl {
   // Succeeds for an ID that is not in the catalog, which has the error for it.
   [[nodiscard]] Status check_mapping(CredentialId credential_id, VolumeId volume_id,
                                      bool is_write) const;
+  // The further conditions for a stock host's request. See can_be_stock_host().
+  [[nodiscard]] Status check_stock_request(CredentialId credential_id, VolumeId volume_id,
+                                           bool is_write) const;
   // Checks the mapping and the writer claim. Requires an open session.
   [[nodiscard]] Status check_write(ClientId client_id, uint64_t sequence_number,
                                    VolumeId volume_id) const;
-  // Fails if a host has the volume as an NVMe namespace, which cannot follow it to another pool.
+  // Fails if a connected stock host has the volume, because it cannot follow it to another pool.
   [[nodiscard]] Status check_movable(const Volume& volume) const;
   // Checks a client against the last access state of a volume that has moved, whose new pool does
   // not know which clients were fenced here. Requires an open session.
@@ -65,6 +77,10 @@ class AccessControl {
   void replace_session(ClientId client_id, ClientId successor_id);
   // Call when the catalog has begun its first lifetime.
   void upgrade_writers();
+  // Call with upgrade_writers(). The stock hosts that write shared volumes may continue to do so.
+  void upgrade_mappings();
+  // Sets needs_remap in every mapping.
+  void require_remap();
   void set_shared(VolumeId volume_id, bool is_shared) { claims_.set_shared(volume_id, is_shared); }
   // Fences the writers for which check_detached() fails.
   void fence_writers(const std::string& volume_name);
@@ -78,13 +94,20 @@ class AccessControl {
   [[nodiscard]] WriterSession get_writer(ClientId client_id, const SessionOwner& owner) const;
   [[nodiscard]] proto::VolumeAccess describe_volume(VolumeId volume_id,
                                                     bool includes_client_ids) const;
+  // Returns null unless the volume is mapped to the registered host.
+  [[nodiscard]] const MappingOptions* find_mapping(CredentialId credential_id,
+                                                   VolumeId volume_id) const;
+  // Fails if the host could not use the mapping while the volume is shared.
+  [[nodiscard]] Status check_sharing(const Volume& volume, const proto::HostRecord& host,
+                                     const MappingOptions& options) const;
   void load_volume(VolumeId volume_id, const proto::VolumeAccess& access);
   Status attach_volume(const proto::AccessCommand::AttachVolume& command, ClientId client_id);
   Status put_host(const proto::HostRecord& host);
   Status map_volume(const Volume& volume, const proto::AccessCommand::MapVolume& command);
+  Status share_volume(const Volume& volume, bool is_shared);
   void unmap_volume(VolumeId volume_id, const std::string& host_name);
   Status assign_writer(const Volume& volume, const std::string& host_name);
-  void add_mapping(VolumeId volume_id, const std::string& host_name, bool is_read_only);
+  void add_mapping(VolumeId volume_id, const std::string& host_name, MappingOptions options);
   void remove_mapping(VolumeId volume_id, const std::string& host_name);
 
   const VolumeCatalog& catalog_;
@@ -92,9 +115,10 @@ class AccessControl {
   HostTable hosts_;
   WriterClaims claims_{catalog_, sessions_};
   WriterSessions writer_sessions_;
-  // Two indexes of the mappings. The values tell whether a mapping is read-only.
-  absl::flat_hash_map<CredentialId, absl::btree_map<VolumeId, bool>> mappings_by_credential_;
-  absl::flat_hash_map<VolumeId, std::map<std::string, bool>> mappings_by_volume_;
+  // Two indexes of the mappings.
+  absl::flat_hash_map<CredentialId, absl::btree_map<VolumeId, MappingOptions>>
+      mappings_by_credential_;
+  absl::flat_hash_map<VolumeId, std::map<std::string, MappingOptions>> mappings_by_volume_;
 };
 
 }  // namespace pairstore

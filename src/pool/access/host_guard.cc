@@ -11,6 +11,12 @@ Status check_sender(const PoolState& state, const RequestContext& context) {
     case HostOpcode::kRead:
     case HostOpcode::kWrite:
     case HostOpcode::kZero:
+      if (context.is_from_stock_host) {
+        Status status = state.get_access().check_stock_request(
+            context.credential_id, request.volume_id, request.opcode != HostOpcode::kRead);
+        if (!status) return status;
+      }
+      [[fallthrough]];
     case HostOpcode::kMapAllocation:
     case HostOpcode::kMoveQuery:
     case HostOpcode::kCommand:

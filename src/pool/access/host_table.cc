@@ -36,11 +36,4 @@ const proto::HostRecord* HostTable::find_by_credential(CredentialId credential_i
   return entry == records_by_credential_.end() ? nullptr : entry->second;
 }
 
-const proto::HostRecord* HostTable::find_by_nqn(std::string_view nqn) const {
-  for (const auto& [name, record] : records_) {
-    if (!nqn.empty() && record.nqn() == nqn && !is_host_deleted(record)) return &record;
-  }
-  return nullptr;
-}
-
 }  // namespace pairstore

@@ -20,7 +20,6 @@ class HostTable {
   // These three return null for an unknown or deleted host.
   [[nodiscard]] const proto::HostRecord* find_by_name(const std::string& name) const;
   [[nodiscard]] const proto::HostRecord* find_by_credential(CredentialId credential_id) const;
-  [[nodiscard]] const proto::HostRecord* find_by_nqn(std::string_view nqn) const;
   // By name, including deleted hosts.
   [[nodiscard]] const std::map<std::string, proto::HostRecord>& get_records() const {
     return records_;

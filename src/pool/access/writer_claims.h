@@ -55,6 +55,7 @@ class WriterClaims {
   [[nodiscard]] bool has_writer(VolumeId volume_id, std::string_view writer_name) const {
     return get_claim(volume_id).writers.contains(writer_name);
   }
+  [[nodiscard]] bool is_shared(VolumeId volume_id) const { return get_claim(volume_id).is_shared; }
   [[nodiscard]] std::vector<VolumeId> list_session_volumes(ClientId client_id) const;
   // True if add_writer() would change anything.
   [[nodiscard]] bool is_new_writer(VolumeId volume_id, ClientId client_id) const;

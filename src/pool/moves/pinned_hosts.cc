@@ -1,5 +1,7 @@
 #include "pool/moves/pinned_hosts.h"
 
+#include "protocol/host_rules.h"
+
 namespace pairstore {
 
 void PinnedHosts::load(const proto::PoolMetadata& metadata) {
@@ -23,7 +25,7 @@ void PinnedHosts::set_pinned(CredentialId credential_id, bool is_pinned) {
 
 void PinnedHosts::pin_all_hosts() {
   for (const auto& [name, host] : access_.get_hosts().get_records()) {
-    if (!host.nqn().empty()) host_names_.insert(name);
+    if (can_be_stock_host(host)) host_names_.insert(name);
   }
 }
 
@@ -31,7 +33,7 @@ Status PinnedHosts::check_movable(const Volume& volume) const {
   const proto::VolumeAccess access = access_.describe_volume(volume.id());
   for (const proto::VolumeAccess::Mapping& mapping : access.mappings()) {
     if (!host_names_.contains(mapping.host_name()) ||
-        access_.get_hosts().find_by_name(mapping.host_name())->nqn().empty()) {
+        !can_be_stock_host(*access_.get_hosts().find_by_name(mapping.host_name()))) {
       continue;
     }
     return make_error(ErrorCode::kReservationConflict,

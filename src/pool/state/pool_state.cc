@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "protocol/frame.h"
+#include "protocol/host_rules.h"
 
 namespace pairstore {
 namespace {
@@ -136,7 +137,7 @@ Status PoolState::apply_command(const Record& record) {
 }
 
 Status PoolState::open_session(const proto::OpenSession& request, Epoch epoch) {
-  if (request.instance_name() == kNvmeInstanceName) {
+  if (request.instance_name() == kStockInstanceName) {
     exports_.get_pinned_hosts().set_pinned(request.credential_id(), true);
   }
   Status status = sessions_.open_session(request, epoch);
@@ -147,7 +148,11 @@ Status PoolState::open_session(const proto::OpenSession& request, Epoch epoch) {
 Status PoolState::begin_lifetime(const proto::PoolLifetime& lifetime) {
   const bool is_first = !catalog_.has_lifetime();
   catalog_.begin_lifetime(lifetime);
-  if (is_first) access_.upgrade_writers();
+  if (is_first) {
+    access_.upgrade_writers();
+    access_.upgrade_mappings();
+  }
+  if (lifetime.follows_data_loss()) access_.require_remap();
   if (lifetime.data_generation() == exports_.get_data_generation()) return {};
   imports_.record_rollback();
   return add_operations(exports_.record_rollback(lifetime.data_generation()));

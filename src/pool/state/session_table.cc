@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "protocol/host_protocol.h"
+#include "protocol/host_rules.h"
 
 namespace pairstore {
 namespace {
@@ -51,11 +52,11 @@ std::vector<ClientId> SessionTable::list_sessions(CredentialId credential_id) co
   return client_ids;
 }
 
-bool SessionTable::has_nvme_session(CredentialId credential_id) const {
+bool SessionTable::has_stock_session(CredentialId credential_id) const {
   return std::ranges::any_of(sessions_, [credential_id](const auto& entry) {
     const Session& session = entry.second;
     return session.owner.credential_id == credential_id && !session.is_fenced &&
-           session.instance_name == kNvmeInstanceName;
+           session.instance_name == kStockInstanceName;
   });
 }
 

@@ -11,9 +11,6 @@
 
 namespace pairstore {
 
-// The instance_name of an NVMe association.
-inline constexpr const char* kNvmeInstanceName = "nvme";
-
 struct SessionOwner {
   CredentialId credential_id = kAdministratorCredentialId;
   ClientId first_client_id = 0;  // See proto::OpenSession.
@@ -33,7 +30,7 @@ class SessionTable {
     return sessions_.at(client_id).owner;
   }
   [[nodiscard]] std::vector<ClientId> list_sessions(CredentialId credential_id) const;
-  [[nodiscard]] bool has_nvme_session(CredentialId credential_id) const;
+  [[nodiscard]] bool has_stock_session(CredentialId credential_id) const;
   // Like check_session(), and fails with kPermissionDenied for another credential's session.
   [[nodiscard]] Status check_owner(ClientId client_id, CredentialId credential_id) const;
   // Fails with kSessionExpired or kFenced.

@@ -2,6 +2,7 @@
 
 #include "pool/moves/export_tracker.h"
 #include "pool/moves/import_table.h"
+#include "protocol/host_rules.h"
 #include "simulation/runtime/world.h"
 
 namespace pairstore {
@@ -83,7 +84,7 @@ TEST_F(MoveTablesTest, NvmeHostPreventsTheBeginAndTheCommit) {
   ASSERT_EQ(begin_export(1), ErrorCode::kOk);
 
   proto::OpenSession session;
-  session.set_instance_name(kNvmeInstanceName);
+  session.set_instance_name(kStockInstanceName);
   session.set_credential_id(7);
   ASSERT_TRUE(sessions_.open_session(session, /*epoch=*/1));
   EXPECT_EQ(commit_export(), ErrorCode::kReservationConflict);
