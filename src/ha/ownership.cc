@@ -136,6 +136,7 @@ void Ownership::start_serving(ReplySink& reply_sink) {
       .store = *store_,
       .replication = *replicator_,
       .reply_sink = reply_sink,
+      .logger = node_.logger,
   });
   // Records from before the disk log may have a single usable copy.
   request_checkpoint();

@@ -16,22 +16,37 @@ PoolServer::PoolServer(Dependencies dependencies)
                      .store = dependencies.store,
                      .replication = dependencies.replication,
                      .interval = dependencies.pool.get_settings().checkpoint.interval,
-                     .on_checkpoint = [this] { admission_.admit_queued_requests(); }}),
+                     .on_checkpoint =
+                         [this] {
+                           space_.update_promises();
+                           admission_.admit_queued_requests();
+                         }}),
+      space_({.pool = dependencies.pool,
+              .state = dependencies.state,
+              .store = dependencies.store,
+              .checkpointer = checkpointer_,
+              .on_lookup = [this] { admission_.schedule_admission(); }}),
+      space_reporter_({.clock = dependencies.clock,
+                       .pool = dependencies.pool.get_pool(),
+                       .state = dependencies.state,
+                       .store = dependencies.store,
+                       .account = space_,
+                       .logger = dependencies.logger.make_event_logger("space")}),
       sessions_(dependencies.clock, dependencies.pool, dependencies.state, writer_, replies_),
       exports_(dependencies.clock, dependencies.state.get_exports()),
       move_queries_({.pool = dependencies.pool,
                      .state = dependencies.state,
                      .store = dependencies.store,
                      .checkpointer = checkpointer_,
+                     .space = space_,
                      .tracker = exports_,
                      .replies = replies_}),
-      read_path_(dependencies.state, dependencies.store, cipher_, replies_),
+      read_path_(dependencies.state, dependencies.store, cipher_, replies_, space_reporter_),
       write_path_({.pool = dependencies.pool,
                    .state = dependencies.state,
                    .sessions = sessions_,
                    .writer = writer_,
-                   .checkpointer = checkpointer_,
-                   .store = dependencies.store,
+                   .space = space_,
                    .cipher = cipher_,
                    .replies = replies_,
                    .exports = exports_}),
@@ -48,6 +63,7 @@ PoolServer::PoolServer(Dependencies dependencies)
   if (dependencies.lifetime.data_generation() != state_.get_exports().get_data_generation() ||
       (!state_.get_catalog().get_volumes().empty() && writer_.has_space(0))) {
     writer_.begin_lifetime();
+    space_.update_promises();
   }
 }
 
@@ -117,6 +133,15 @@ bool PoolServer::handle_request(const RequestContext& context, RequestPayload pa
       break;
   }
   return false;
+}
+
+std::vector<std::string> PoolServer::list_yielding_volumes() const {
+  std::vector<std::string> names;
+  for (const VolumeId volume_id : admission_.list_yielding_volumes()) {
+    if (const Volume* volume = state_.get_catalog().find_by_id(volume_id))
+      names.push_back(volume->name());
+  }
+  return names;
 }
 
 void PoolServer::set_writes_paused(bool is_paused) {

@@ -20,6 +20,7 @@ class PoolServer {
     Store& store;
     Replication& replication;
     ReplySink& reply_sink;
+    Logger logger;
   };
 
   explicit PoolServer(Dependencies dependencies);
@@ -39,10 +40,9 @@ class PoolServer {
   void request_checkpoint() { checkpointer_.request_checkpoint(); }
   void set_writes_paused(bool is_paused);
   [[nodiscard]] uint64_t get_duplicate_count() const { return write_path_.get_duplicate_count(); }
-  // Returns the volumes whose limits have recently yielded to a stock host.
-  [[nodiscard]] std::vector<VolumeId> list_yielding_volumes() const {
-    return admission_.list_yielding_volumes();
-  }
+  [[nodiscard]] proto::PoolSpace describe_space() const { return space_reporter_.describe_space(); }
+  // Returns the names of the volumes whose limits have recently yielded to a stock host.
+  [[nodiscard]] std::vector<std::string> list_yielding_volumes() const;
 
  private:
   const PoolState& state_;
@@ -50,6 +50,8 @@ class PoolServer {
   ReplyQueue replies_;
   JournalWriter writer_;
   Checkpointer checkpointer_;
+  SpaceAccount space_;
+  SpaceReporter space_reporter_;
   HostSessions sessions_;
   ExportTracker exports_;
   MoveQueryHandler move_queries_;

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -18,8 +19,8 @@ namespace pairstore {
 
 inline constexpr size_t kMaxStoreRootSize = 56 * kKiB;
 
-// A pool refuses writes once its used bytes exceed its capacity. Writes admitted before that is
-// known, and overwrites in an exactly full pool, can take the used bytes up to this limit.
+// Bounds a pool's used bytes plus the blocks that its journal holds. The excess over the capacity
+// lets a full pool be overwritten.
 constexpr uint64_t get_allocation_limit(uint64_t capacity_bytes) {
   return capacity_bytes + (capacity_bytes / 32) + kMiB;
 }
@@ -96,6 +97,18 @@ struct LossReport {
   bool operator==(const LossReport&) const = default;
 };
 
+enum class BlockSharing : uint8_t {
+  kHole,
+  kShared,     // Another volume or snapshot reads the same version.
+  kExclusive,  // Overwriting it frees as much space as it takes.
+};
+
+// One part of a pass over the block map.
+struct ExclusiveBlockCounts {
+  std::map<VolumeId, uint64_t> block_counts;
+  std::optional<uint64_t> next_position;  // Nullopt after the last part.
+};
+
 struct StoreUsage {
   uint64_t used_bytes = 0;      // Counted against the pool's capacity.
   uint64_t degraded_bytes = 0;  // Data that has less than its full redundancy.
@@ -135,6 +148,12 @@ class Store {
   // no data, and a bounded part of the block map however long the holes are.
   virtual Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) = 0;
 
+  // Returns one element per block of a short range, in the last confirmed checkpoint.
+  virtual Task<std::vector<BlockSharing>> find_block_sharing(BlockRange range) = 0;
+  // Counts each volume's exclusive blocks in a bounded part of the map. A pass starts at position
+  // 0.
+  virtual Task<ExclusiveBlockCounts> count_exclusive_blocks(uint64_t position) = 0;
+
   // Makes batch durable and returns the new root, which the caller commits to the mailbox. Until
   // confirm_checkpoint(), the next owner may open either root, and after the previous root it
   // writes the same batch again. batch stays valid until the task ends. One runs at a time.
@@ -154,6 +173,11 @@ class Store {
   // Returns why checkpoints fail, or an empty string if they succeed or have failed only briefly.
   [[nodiscard]] virtual std::string get_checkpoint_obstacle() const = 0;
   [[nodiscard]] virtual uint64_t get_volume_used_bytes(VolumeId volume_id) const = 0;
+  // Returns a lower bound of the used bytes that no other volume can read. Writing the whole
+  // volume adds at most its size less this. Exact unless copies have overwritten shared blocks.
+  [[nodiscard]] virtual uint64_t get_volume_private_bytes(VolumeId volume_id) const = 0;
+  // True if later checkpoints may still free the space of deleted or trimmed data.
+  [[nodiscard]] virtual bool is_reclaiming() const = 0;
 
   // Returns the unreadable sectors of the last confirmed checkpoint that a read, a checkpoint or a
   // scrub has found. A background task keeps the report current. Never null.

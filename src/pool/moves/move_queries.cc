@@ -79,9 +79,7 @@ MoveQueryResult MoveQueryHandler::list_moves(uint64_t move_id) const {
       if (move_id == 0 || move_id == import_id) (*result.add_imports() = move).clear_images();
     }
   }
-  const uint64_t capacity_bytes = dependencies_.pool.get_pool().capacity_bytes;
-  result.set_free_bytes(capacity_bytes -
-                        std::min(capacity_bytes, dependencies_.store.get_used_bytes()));
+  result.set_free_bytes(dependencies_.space.get_free_bytes());
   result.set_last_client_id(dependencies_.state.get_sessions().get_last_client_id());
   result.set_protocol_version(kMoveProtocolVersion);
   result.set_journal_offset(dependencies_.state.get_ring().get_head().offset);

@@ -3,6 +3,7 @@
 #include "base/task_set.h"
 #include "pool/checkpointer.h"
 #include "pool/moves/export_tracker.h"
+#include "pool/space/space_account.h"
 
 namespace pairstore {
 
@@ -14,6 +15,7 @@ class MoveQueryHandler {
     PoolState& state;
     Store& store;
     Checkpointer& checkpointer;
+    const SpaceAccount& space;
     ExportTracker& tracker;
     ReplyQueue& replies;
   };

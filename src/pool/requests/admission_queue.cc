@@ -176,19 +176,19 @@ void AdmissionQueue::admit_request(QueuedRequest& request, uint64_t weight) {
     dependencies_.read_path.handle_read(request.context);
     return;
   }
-  WritePath::Outcome outcome = WritePath::Outcome::kPoolMustWait;
+  AdmissionResult result = AdmissionResult::kPoolMustWait;
   if (fair_queue_.is_next(header.volume_id, request.payload.size(), weight)) {
-    outcome =
+    result =
         try_admit_request(request, fair_queue_.is_empty() ? kPacingInterval : kMaxOvertakingLead);
   }
-  if (outcome == WritePath::Outcome::kExecuted) {
+  if (result == AdmissionResult::kAdmitted) {
     fair_queue_.record_bypass(request.payload.size(), weight);
     clock_.request_polling();
     return;
   }
   fair_queue_.push_request(request.context, std::move(request.payload), weight,
                            request.arrival_index);
-  if (outcome == WritePath::Outcome::kVolumeMustWait) fair_queue_.suspend_volume(header.volume_id);
+  if (result == AdmissionResult::kVolumeMustWait) fair_queue_.suspend_volume(header.volume_id);
 }
 
 void AdmissionQueue::admit_in_fair_order() {
@@ -200,12 +200,11 @@ void AdmissionQueue::admit_in_fair_order() {
       return;
     }
     const QueuedRequest& front = fair_queue_.get_front();
-    const WritePath::Outcome outcome =
-        dependencies_.write_path.try_answer_without_record(front.context)
-            ? WritePath::Outcome::kExecuted
-            : try_admit_request(front, kPacingInterval);
-    if (outcome == WritePath::Outcome::kPoolMustWait) return;
-    if (outcome == WritePath::Outcome::kExecuted) {
+    const AdmissionResult result = dependencies_.write_path.try_answer_without_record(front.context)
+                                       ? AdmissionResult::kAdmitted
+                                       : try_admit_request(front, kPacingInterval);
+    if (result == AdmissionResult::kPoolMustWait) return;
+    if (result == AdmissionResult::kAdmitted) {
       fair_queue_.pop_front();
     } else {
       fair_queue_.suspend_volume(front.context.request.volume_id);
@@ -213,19 +212,18 @@ void AdmissionQueue::admit_in_fair_order() {
   }
 }
 
-WritePath::Outcome AdmissionQueue::try_admit_request(const QueuedRequest& request,
-                                                     Duration max_lead) {
-  if (is_paused_) return WritePath::Outcome::kPoolMustWait;
+AdmissionResult AdmissionQueue::try_admit_request(const QueuedRequest& request, Duration max_lead) {
+  if (is_paused_) return AdmissionResult::kPoolMustWait;
   const HostRequest& header = request.context.request;
   if (pacing_ && pacing_->get_delay(clock_.get_wake_time()) > max_lead) {
     record_probe("write.paced");
     schedule_admission_at(pacing_->get_ready_time());
-    return WritePath::Outcome::kPoolMustWait;
+    return AdmissionResult::kPoolMustWait;
   }
   if (const auto end_time = dependencies_.exports.find_end_of_write_delay(header)) {
     record_probe("move.write_delayed");
     schedule_admission_at(*end_time);
-    return WritePath::Outcome::kVolumeMustWait;
+    return AdmissionResult::kVolumeMustWait;
   }
   if (!request.payload.is_intact()) {
     dependencies_.replies.send_immediate_reply(
@@ -233,15 +231,15 @@ WritePath::Outcome AdmissionQueue::try_admit_request(const QueuedRequest& reques
         make_error(ErrorCode::kUnavailable,
                    "the payload of request {} was corrupted in the controller's memory; resend it",
                    header.sequence_number));
-    return WritePath::Outcome::kExecuted;
+    return AdmissionResult::kAdmitted;
   }
-  const WritePath::Outcome outcome =
+  const AdmissionResult result =
       dependencies_.write_path.try_execute(request.context, request.payload.get_bytes());
-  if (outcome != WritePath::Outcome::kExecuted) return outcome;
+  if (result != AdmissionResult::kAdmitted) return result;
   charge_pacing(get_record_size(request.payload.size()));
   // A command can change a limit, end a move or reserve space.
   if (header.opcode == HostOpcode::kCommand) schedule_admission();
-  return outcome;
+  return result;
 }
 
 // Above half full, the remaining space is spread over the duration of one checkpoint. The rate

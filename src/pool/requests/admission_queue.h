@@ -65,7 +65,7 @@ class AdmissionQueue {
   void admit_request(QueuedRequest& request, uint64_t weight);
   void admit_in_fair_order();
   // Journals the request unless it must wait. Pacing lets it run max_lead ahead of the rate.
-  WritePath::Outcome try_admit_request(const QueuedRequest& request, Duration max_lead);
+  AdmissionResult try_admit_request(const QueuedRequest& request, Duration max_lead);
   void charge_pacing(uint64_t record_size);
   void remove_cancelled_requests();
   void schedule_admission_at(TimePoint time);

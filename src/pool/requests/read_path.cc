@@ -102,6 +102,7 @@ proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,
   *info.mutable_limits() = volume.limits();
   info.set_size_bytes(volume.size_bytes());
   info.set_used_bytes(store_.get_volume_used_bytes(volume.id()));
+  if (const auto bytes = space_.find_exclusive_bytes(volume.id())) info.set_exclusive_bytes(*bytes);
   info.set_is_read_only(is_snapshot_name(volume.name()) ||
                         !access.check_mapping(credential_id, volume.id(), /*is_write=*/true));
   if (credential_id == kAdministratorCredentialId) {

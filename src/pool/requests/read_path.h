@@ -3,6 +3,7 @@
 #include "base/task_set.h"
 #include "pool/encryption/block_cipher.h"
 #include "pool/requests/reply_queue.h"
+#include "pool/space/space_reporter.h"
 #include "pool/state/pool_state.h"
 
 namespace pairstore {
@@ -10,8 +11,9 @@ namespace pairstore {
 // Answers the requests that change nothing. Each sees the pool as it is when the request arrives.
 class ReadPath {
  public:
-  ReadPath(PoolState& state, Store& store, BlockCipher& cipher, ReplyQueue& replies)
-      : state_(state), store_(store), cipher_(cipher), replies_(replies) {}
+  ReadPath(PoolState& state, Store& store, BlockCipher& cipher, ReplyQueue& replies,
+           const SpaceReporter& space)
+      : state_(state), store_(store), cipher_(cipher), replies_(replies), space_(space) {}
 
   void handle_read(const RequestContext& context);
   void handle_map_allocation(const RequestContext& context);
@@ -29,6 +31,7 @@ class ReadPath {
   Store& store_;
   BlockCipher& cipher_;
   ReplyQueue& replies_;
+  const SpaceReporter& space_;
   TaskSet map_tasks_;
 };
 

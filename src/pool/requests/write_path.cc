@@ -1,7 +1,5 @@
 #include "pool/requests/write_path.h"
 
-#include <algorithm>
-
 #include "base/audit.h"
 #include "base/test_hooks.h"
 #include "pool/access/access_changes.h"
@@ -18,19 +16,6 @@ RecordHeader make_record_header(const HostRequest& request, RecordType type) {
       .type = type};
 }
 
-// Returns by how much the request can increase the pool's used bytes.
-uint64_t get_allocation_bound(const HostRequest& request) {
-  if (request.opcode == HostOpcode::kWrite) {
-    return get_block_range(request).block_count * kBlockSize;
-  }
-  // Zeroing part of a block rewrites the block.
-  uint64_t bound = 0;
-  for (const uint64_t edge : {request.offset, request.offset + request.length}) {
-    if (edge % kBlockSize != 0) bound += kBlockSize;
-  }
-  return bound;
-}
-
 }  // namespace
 
 WritePath::WritePath(const Dependencies& dependencies)
@@ -39,8 +24,7 @@ WritePath::WritePath(const Dependencies& dependencies)
       ring_(state_.get_ring()),
       sessions_(dependencies.sessions),
       writer_(dependencies.writer),
-      checkpointer_(dependencies.checkpointer),
-      store_(dependencies.store),
+      space_(dependencies.space),
       cipher_(dependencies.cipher),
       replies_(dependencies.replies),
       exports_(dependencies.exports) {}
@@ -66,24 +50,22 @@ bool WritePath::try_answer_without_record(const RequestContext& context) {
   return true;
 }
 
-WritePath::Outcome WritePath::try_execute(const RequestContext& context, ByteSpan payload) {
+AdmissionResult WritePath::try_execute(const RequestContext& context, ByteSpan payload) {
   const HostOpcode opcode = context.request.opcode;
   // A record before a command can move the command's record past the end of the ring.
   if (!writer_.has_space(opcode == HostOpcode::kWrite ? payload.size() : 2 * payload.size())) {
     record_probe("write.journal_full");
-    return Outcome::kPoolMustWait;
+    return AdmissionResult::kPoolMustWait;
   }
   if (opcode == HostOpcode::kOpenSession) {
     sessions_.open_session(context, payload);
-  } else if (opcode == HostOpcode::kCommand) {
-    execute_command(context, payload);
-  } else {
-    return try_execute_write(context, payload);
+    return AdmissionResult::kAdmitted;
   }
-  return Outcome::kExecuted;
+  return opcode == HostOpcode::kCommand ? try_execute_command(context, payload)
+                                        : try_execute_write(context, payload);
 }
 
-WritePath::Outcome WritePath::try_execute_write(const RequestContext& context, ByteSpan payload) {
+AdmissionResult WritePath::try_execute_write(const RequestContext& context, ByteSpan payload) {
   // 1. Check the writer, the range and the pool's space.
   const HostRequest& request = context.request;
   const AccessControl& access = state_.get_access();
@@ -92,51 +74,46 @@ WritePath::Outcome WritePath::try_execute_write(const RequestContext& context, B
   const auto volume = permission ? state_.get_catalog().check_write_range(
                                        request.volume_id, request.offset, request.length)
                                  : forward_error(permission);
-  const auto space = volume ? check_pool_space(request) : forward_error(volume);
+  RecordHeader header = make_record_header(
+      request, request.opcode == HostOpcode::kWrite ? RecordType::kWrite : RecordType::kZero);
+  header.volume_id = request.volume_id;
+  header.volume_offset = request.offset;
+  header.length = request.length;
+  const auto space = volume ? space_.try_allocate(header) : forward_error(volume);
   if (!space) {
     refuse_request(context, space.error());
-    return Outcome::kExecuted;
+    return AdmissionResult::kAdmitted;
   }
-  const std::optional<uint64_t> allocation_bytes = *space;
-  if (!allocation_bytes) {
-    record_probe("write.waits_for_pool_space");
-    checkpointer_.get_priority().record_blocked_write();
-    checkpointer_.request_checkpoint();
-    return Outcome::kPoolMustWait;
-  }
+  if (*space != AdmissionResult::kAdmitted) return *space;
   if (access.get_claims().is_new_writer(request.volume_id, request.client_id)) {
     audit_change(context, fmt::format("attach {} by writing", (*volume)->name()));
   }
   exports_.record_write(request);
 
   // 2. Append the record. It is sent to the partner at the end of this event loop iteration.
-  RecordHeader header = make_record_header(
-      request, request.opcode == HostOpcode::kWrite ? RecordType::kWrite : RecordType::kZero);
-  header.volume_id = request.volume_id;
-  header.volume_offset = request.offset;
-  header.length = request.length;
-  header.allocation_bytes = static_cast<uint32_t>(*allocation_bytes);
   Status status = writer_.append_record(header, [&](MutableByteSpan ciphertext) {
     cipher_.encrypt_sectors((*volume)->lineage_id(), request.offset, payload, ciphertext);
   });
 
   // 3. Acknowledge the write once its record is in both journals, or in the disk log.
   acknowledge_after_commit(context, std::move(status));
-  return Outcome::kExecuted;
+  return AdmissionResult::kAdmitted;
 }
 
-void WritePath::execute_command(const RequestContext& context, ByteSpan payload) {
+AdmissionResult WritePath::try_execute_command(const RequestContext& context, ByteSpan payload) {
   const auto host_command = parse_message<proto::Command>(payload);
   if (!host_command) {
     refuse_request(context, {.code = ErrorCode::kInvalidArgument, .message = "malformed Command"});
-    return;
+    return AdmissionResult::kAdmitted;
   }
   Status status = AccessControl::check_command(context.credential_id, *host_command);
   if (status) status = exports_.check_command(*host_command);
-  if (!status) {
-    refuse_request(context, status.error());
-    return;
+  const auto space = status ? space_.try_admit_command(*host_command) : forward_error(status);
+  if (!space) {
+    refuse_request(context, space.error());
+    return AdmissionResult::kAdmitted;
   }
+  if (*space != AdmissionResult::kAdmitted) return *space;
   std::string change = describe_access_change(state_, *host_command, context.request.client_id);
   proto::JournalCommand command;
   *command.mutable_host_command() = *host_command;
@@ -144,7 +121,9 @@ void WritePath::execute_command(const RequestContext& context, ByteSpan payload)
       writer_.append_command(make_record_header(context.request, RecordType::kCommand), command);
   if (status && !change.empty()) audit_change(context, std::move(change));
   if (status) exports_.record_command(*host_command, context.request.client_id);
+  if (status) space_.record_command(*host_command);
   acknowledge_after_commit(context, status);
+  return AdmissionResult::kAdmitted;
 }
 
 void WritePath::audit_change(const RequestContext& context, std::string action) const {
@@ -163,26 +142,6 @@ void WritePath::refuse_request(const RequestContext& context, const Error& error
 
 void WritePath::acknowledge_after_commit(const RequestContext& context, Status status) {
   replies_.send_after_commit(context, std::move(status), ring_.get_head().offset);
-}
-
-Result<std::optional<uint64_t>> WritePath::check_pool_space(const HostRequest& request) const {
-  const uint64_t bound = get_allocation_bound(request);
-  if (bound == 0) return bound;
-  const PoolConfig& pool = pool_.get_pool();
-  const uint64_t used_bytes = store_.get_used_bytes();
-  const uint64_t reserved_bytes = state_.get_allocation_bytes();
-  const bool is_full = used_bytes > pool.capacity_bytes && request.opcode == HostOpcode::kWrite;
-  if (!is_full &&
-      used_bytes + reserved_bytes + bound <= get_allocation_limit(pool.capacity_bytes)) {
-    return bound;
-  }
-  const bool may_free_space = std::ranges::any_of(
-      state_.get_generations(), &IndexGeneration::may_free_space, &Generation::index);
-  if (may_free_space || reserved_bytes > 0) return std::nullopt;
-  record_probe("write.pool_full");
-  return make_error(ErrorCode::kNoSpace,
-                    "pool {} is full: {} of {} bytes are used; trim or delete volumes", pool.name,
-                    used_bytes, pool.capacity_bytes);
 }
 
 }  // namespace pairstore

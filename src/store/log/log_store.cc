@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "store/log/store_verifier.h"
+#include "store/map/block_sharing.h"
 
 namespace pairstore {
 namespace {
@@ -82,6 +83,16 @@ Task<Result<std::vector<BlockRange>>> LogStore::find_allocated_ranges(BlockRange
 Task<Result<VolumeDifference>> LogStore::compare_volumes(BlockRange range, VolumeId base_id) {
   const std::shared_ptr<const Checkpoint> checkpoint = confirmed_;
   co_return co_await find_difference(pages_, checkpoint->map, range, base_id);
+}
+
+Task<std::vector<BlockSharing>> LogStore::find_block_sharing(BlockRange range) {
+  const std::shared_ptr<const Checkpoint> checkpoint = confirmed_;
+  co_return co_await scan_block_sharing(pages_, checkpoint->map, range);
+}
+
+Task<ExclusiveBlockCounts> LogStore::count_exclusive_blocks(uint64_t position) {
+  const std::shared_ptr<const Checkpoint> checkpoint = confirmed_;
+  co_return co_await scan_exclusive_blocks(pages_, checkpoint->map, position);
 }
 
 Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batch) {
@@ -356,6 +367,12 @@ std::string LogStore::get_checkpoint_obstacle() const {
 std::shared_ptr<const LossReport> LogStore::get_loss_report() const {
   return monitor_.get_report();
 }
+
+uint64_t LogStore::get_volume_private_bytes(VolumeId volume_id) const {
+  return count_private_blocks(confirmed_->map, volume_id) * kBlockSize;
+}
+
+bool LogStore::is_reclaiming() const { return confirmed_->map.has_sweep(); }
 
 uint64_t LogStore::get_volume_used_bytes(VolumeId volume_id) const {
   return confirmed_->map.get_mapped_blocks(volume_id) * kBlockSize;

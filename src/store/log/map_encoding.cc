@@ -78,6 +78,7 @@ void encode_family(const VolumeFamily& family, proto::StoreManifest::Family& mes
     encoded.set_entry_count(layer.entry_count);
     encoded.set_predates_sweep(layer.predates_sweep);
     encoded.set_birth(layer.birth);
+    encoded.set_data_blocks(layer.data_blocks);
     for (const BlockInterval& range : layer.zeroed_ranges) {
       encoded.add_zeroed_range_bounds(range.begin);
       encoded.add_zeroed_range_bounds(range.end);
@@ -101,6 +102,7 @@ VolumeFamily decode_family(const proto::StoreManifest::Family& message) {
     layer.entry_count = encoded.entry_count();
     layer.predates_sweep = encoded.predates_sweep();
     layer.birth = encoded.birth();
+    layer.data_blocks = encoded.data_blocks();
     const auto& bounds = encoded.zeroed_range_bounds();
     for (int index = 0; index + 1 < bounds.size(); index += 2) {
       layer.zeroed_ranges.push_back({bounds[index], bounds[index + 1]});
@@ -199,6 +201,7 @@ void upgrade_manifest(proto::StoreManifest& manifest) {
   for (proto::StoreManifest::Family& family : *manifest.mutable_families()) {
     if (family.layers_size() == 1 && !family.has_sweep()) {
       family.set_used_blocks(family.layers(0).mapped_blocks());
+      family.mutable_layers(0)->set_data_blocks(family.used_blocks());
     }
   }
 }

@@ -128,6 +128,8 @@ void BlockMapWriter::store_versions(ChunkId chunk, const OwnedBlocksList& before
     if (previous_mask == 0) family.add_entry_count(blocks.layer_id, 1);
     if (blocks.mask == 0) family.add_entry_count(blocks.layer_id, -1);
     if (blocks.slot == kHoleSlot) return;
+    family.add_data_blocks(blocks.layer_id,
+                           std::popcount(blocks.mask) - std::popcount(previous_mask));
     changed_slots[blocks.slot].first |= previous_mask;
     changed_slots[blocks.slot].second |= blocks.mask;
   });

@@ -89,6 +89,11 @@ void VolumeFamily::add_entry_count(LayerId layer_id, int64_t difference) {
   layers_.at(layer_id).entry_count += difference;
 }
 
+void VolumeFamily::add_data_blocks(LayerId layer_id, int64_t difference) {
+  uint64_t& count = layers_.at(layer_id).data_blocks;
+  count = std::max<int64_t>(static_cast<int64_t>(count) + difference, 0);
+}
+
 void VolumeFamily::add_mapped_blocks(LayerId layer_id, int64_t difference) {
   layers_.at(layer_id).mapped_blocks += difference;
 }

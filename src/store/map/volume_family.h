@@ -42,6 +42,8 @@ struct Layer {
   // TreeState::detach_count of the ownership tree when the layer was created. A subtree with a
   // higher serial can have entries of the layer.
   uint32_t birth = 0;
+  // In its own ownership entries. Too low if format version 1, which lacks this count, wrote some.
+  uint64_t data_blocks = 0;
 };
 
 // What is derived from the tree of layers about one layer.
@@ -101,6 +103,7 @@ class VolumeFamily {
 
   void add_entry_count(LayerId layer_id, int64_t difference);
   void add_mapped_blocks(LayerId layer_id, int64_t difference);
+  void add_data_blocks(LayerId layer_id, int64_t difference);
   void add_used_blocks(int64_t difference);
   void require_recount() { needs_recount_ = true; }
   // block_counts is in the order of get_volume_layers().

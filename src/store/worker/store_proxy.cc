@@ -2,6 +2,7 @@
 
 #include "protocol/disks.pb.h"
 #include "store/log/log_store.h"
+#include "store/map/block_sharing.h"
 #include "store/worker/delegated_sessions.h"
 
 namespace pairstore {
@@ -191,6 +192,16 @@ Task<Result<VolumeDifference>> StoreProxy::compare_volumes(BlockRange range, Vol
       [range, base_id](LogStore& store) { return store.compare_volumes(range, base_id); });
 }
 
+Task<std::vector<BlockSharing>> StoreProxy::find_block_sharing(BlockRange range) {
+  return run_task<std::vector<BlockSharing>>(
+      [range](LogStore& store) { return store.find_block_sharing(range); });
+}
+
+Task<ExclusiveBlockCounts> StoreProxy::count_exclusive_blocks(uint64_t position) {
+  return run_task<ExclusiveBlockCounts>(
+      [position](LogStore& store) { return store.count_exclusive_blocks(position); });
+}
+
 Task<Result<std::string>> StoreProxy::write_checkpoint(const CheckpointBatch& batch) {
   const auto task = run_task<WithMap<Result<std::string>>>([this, &batch](LogStore& store) {
     return publish_state_after(store.write_checkpoint(batch));
@@ -218,6 +229,12 @@ uint64_t StoreProxy::get_used_bytes() const { return confirmed_map_.used_blocks 
 uint64_t StoreProxy::get_volume_used_bytes(VolumeId volume_id) const {
   return confirmed_map_.get_mapped_blocks(volume_id) * kBlockSize;
 }
+
+uint64_t StoreProxy::get_volume_private_bytes(VolumeId volume_id) const {
+  return count_private_blocks(confirmed_map_, volume_id) * kBlockSize;
+}
+
+bool StoreProxy::is_reclaiming() const { return confirmed_map_.has_sweep(); }
 
 StoreUsage StoreProxy::get_usage() const {
   return {.used_bytes = get_used_bytes(), .degraded_bytes = status_->degraded_bytes};

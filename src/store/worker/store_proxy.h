@@ -33,12 +33,16 @@ class StoreProxy final : public Store, private DiskManager {
                     Callback<Status> on_complete) override;
   Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
   Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) override;
+  Task<std::vector<BlockSharing>> find_block_sharing(BlockRange range) override;
+  Task<ExclusiveBlockCounts> count_exclusive_blocks(uint64_t position) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
   void confirm_checkpoint() override;
   void handle_disk_state_change() override;
 
   [[nodiscard]] uint64_t get_used_bytes() const override;
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const override;
+  [[nodiscard]] uint64_t get_volume_private_bytes(VolumeId volume_id) const override;
+  [[nodiscard]] bool is_reclaiming() const override;
   [[nodiscard]] StoreUsage get_usage() const override;
   [[nodiscard]] std::string get_checkpoint_obstacle() const override;
   [[nodiscard]] std::shared_ptr<const LossReport> get_loss_report() const override;

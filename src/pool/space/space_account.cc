@@ -1,0 +1,322 @@
+#include "pool/space/space_account.h"
+
+#include <algorithm>
+
+#include "base/test_hooks.h"
+#include "config/units.h"
+#include "protocol/volume_rules.h"
+
+namespace pairstore {
+namespace {
+
+// The journal may hold this much even in a pool that release 0.1.0 has filled to its allocation
+// limit, so that overwrites never stop.
+constexpr uint64_t kMinCheckpointBytes = 512 * kKiB;
+
+// Returns the size of the blocks that a checkpoint writes for the record.
+uint32_t get_allocation_bound(const RecordHeader& header) {
+  const uint64_t end_offset = header.volume_offset + header.length;
+  if (header.type == RecordType::kWrite) {
+    return align_up(end_offset, kBlockSize) - align_down(header.volume_offset, kBlockSize);
+  }
+  // Zeroing part of a block rewrites the block.
+  return (header.volume_offset % kBlockSize != 0 ? kBlockSize : 0) +
+         (end_offset % kBlockSize != 0 ? kBlockSize : 0);
+}
+
+uint64_t get_allocated_size(uint64_t size_bytes) { return align_up(size_bytes, kBlockSize); }
+
+bool is_reserved(const Volume* volume) {
+  return volume != nullptr && volume->limits().is_reserved() && !is_snapshot_name(volume->name());
+}
+
+// An invalid size is left for the command to refuse.
+std::optional<uint64_t> find_size_increase(uint64_t old_size, uint64_t new_size) {
+  if (new_size <= old_size || !validate_volume_size(new_size)) return std::nullopt;
+  return get_allocated_size(new_size) - get_allocated_size(old_size);
+}
+
+}  // namespace
+
+SpaceAccount::SpaceAccount(Dependencies dependencies)
+    : pool_(dependencies.pool.get_pool()),
+      state_(dependencies.state),
+      store_(dependencies.store),
+      checkpointer_(dependencies.checkpointer),
+      resolver_(state_, store_, std::move(dependencies.on_lookup)) {
+  update_promises();
+}
+
+Result<AdmissionResult> SpaceAccount::try_allocate(RecordHeader& header) {
+  header.allocation_bytes = get_allocation_bound(header);
+  if (header.allocation_bytes == 0) return AdmissionResult::kAdmitted;
+  const uint64_t used_bytes = store_.get_used_bytes();
+  const uint64_t journal_bytes = state_.get_allocation_bytes();
+  const uint64_t allocation_limit = get_allocation_limit(pool_.capacity_bytes);
+  if (used_bytes + journal_bytes + header.allocation_bytes >
+      std::max(allocation_limit, used_bytes + kMinCheckpointBytes)) {
+    request_urgent_checkpoint();
+    return AdmissionResult::kPoolMustWait;
+  }
+  const uint64_t generation_offset = state_.get_generations().back().begin_offset;
+  if (reserved_volume_ids_.contains(header.volume_id)) {
+    discounts_[generation_offset].reserved_volume_bytes += header.allocation_bytes;
+    total_discount_.reserved_volume_bytes += header.allocation_bytes;
+    return AdmissionResult::kAdmitted;
+  }
+
+  const auto image = move_ids_by_image_.find(header.volume_id);
+  ImportPromise* promise =
+      image == move_ids_by_image_.end() ? nullptr : &import_promises_.at(image->second);
+  int64_t balance_bytes = get_balance_bytes();
+  if (promise != nullptr) balance_bytes += static_cast<int64_t>(promise->unused_bytes);
+  // A trim must be able to free space although its first and last blocks are shared.
+  if (header.type == RecordType::kZero) {
+    balance_bytes += static_cast<int64_t>(allocation_limit - pool_.capacity_bytes) / 2;
+  }
+  const int64_t available_bytes =
+      balance_bytes - static_cast<int64_t>(journal_bytes - total_discount_.overwrite_bytes -
+                                           total_discount_.reserved_volume_bytes);
+  uint64_t growth_bytes = header.allocation_bytes;
+  // A trim looks first, so that it does not spend the allowance above on unallocated blocks.
+  if (std::cmp_greater(growth_bytes, header.type == RecordType::kZero
+                                         ? std::min(available_bytes, get_balance_bytes())
+                                         : available_bytes)) {
+    const auto measured = try_measure_growth(header);
+    if (!measured) return AdmissionResult::kVolumeMustWait;
+    growth_bytes = *measured;
+    if (growth_bytes > 0 && std::cmp_greater(growth_bytes, available_bytes)) {
+      return delay_or_refuse_write(header.volume_id,
+                                   std::cmp_less_equal(growth_bytes, balance_bytes));
+    }
+    discounts_[generation_offset].overwrite_bytes += header.allocation_bytes - growth_bytes;
+    total_discount_.overwrite_bytes += header.allocation_bytes - growth_bytes;
+  }
+  if (promise != nullptr) promise->unused_bytes -= std::min(promise->unused_bytes, growth_bytes);
+  if (!blocked_offsets_.empty()) blocked_offsets_.erase(header.volume_id);
+  return AdmissionResult::kAdmitted;
+}
+
+Result<AdmissionResult> SpaceAccount::try_admit_command(const proto::Command& command) {
+  const std::optional<uint64_t> added_bytes = find_added_promise(command);
+  if (!added_bytes) return AdmissionResult::kAdmitted;
+  // After a snapshot, the promise no longer covers the earlier writes of a reserved volume.
+  const uint64_t growth_bytes = state_.get_allocation_bytes() - total_discount_.overwrite_bytes;
+  const int64_t balance_bytes = std::max<int64_t>(get_balance_bytes(), 0);
+  if (std::cmp_less_equal(*added_bytes + growth_bytes, balance_bytes)) {
+    return AdmissionResult::kAdmitted;
+  }
+  if (std::cmp_less_equal(*added_bytes, balance_bytes) || may_journal_free_space(UINT64_MAX)) {
+    request_urgent_checkpoint();
+    return AdmissionResult::kPoolMustWait;
+  }
+  record_probe("space.promise_refused");
+  return make_error(ErrorCode::kNoSpace,
+                    "pool {} has {} free, and this would reserve {} more; {}delete volumes or "
+                    "snapshots, or end a reservation with 'pairstore volume reserve NAME --off'",
+                    pool_.name, format_size(get_free_bytes()), format_size(*added_bytes),
+                    store_.is_reclaiming() ? "retry once deleted data has been freed, " : "");
+}
+
+void SpaceAccount::record_command(const proto::Command& command) {
+  // A new round may reserve the same amount as the previous one.
+  if (command.move().has_reserve_space()) import_promises_.erase(command.move().move_id());
+  update_promises();
+}
+
+void SpaceAccount::update_promises() {
+  const uint64_t tail_offset = state_.get_ring().get_tail().offset;
+  if (tail_offset != tail_offset_) {
+    // These writes have had their checkpoint, or have been cancelled.
+    absl::erase_if(blocked_offsets_,
+                   [this](const auto& entry) { return entry.second <= tail_offset_; });
+    tail_offset_ = tail_offset;
+    resolver_.clear_cache();
+    discounts_.erase(discounts_.begin(), discounts_.lower_bound(tail_offset));
+  }
+  const VolumeCatalog& catalog = state_.get_catalog();
+  const uint64_t metadata_version = state_.get_metadata_version();
+  if (std::exchange(metadata_version_, metadata_version) != metadata_version) {
+    for (auto& [begin_offset, discount] : discounts_) discount.reserved_volume_bytes = 0;
+    reserved_volume_ids_.clear();
+    for (const auto& [name, volume] : catalog.get_volumes()) {
+      if (is_reserved(&volume)) reserved_volume_ids_.insert(volume.id());
+    }
+    update_import_promises();
+  }
+  total_discount_ = {};
+  for (const auto& [begin_offset, discount] : discounts_) {
+    total_discount_.overwrite_bytes += discount.overwrite_bytes;
+    total_discount_.reserved_volume_bytes += discount.reserved_volume_bytes;
+  }
+  volume_promise_bytes_ = 0;
+  for (const VolumeId volume_id : reserved_volume_ids_) {
+    const Volume& volume = *catalog.find_by_id(volume_id);
+    volume_promise_bytes_ += get_allocated_size(volume.size_bytes()) - get_reusable_bytes(volume);
+  }
+}
+
+uint64_t SpaceAccount::get_promised_bytes() const {
+  uint64_t promised_bytes = volume_promise_bytes_;
+  for (const auto& [move_id, promise] : import_promises_) promised_bytes += promise.unused_bytes;
+  return promised_bytes;
+}
+
+uint64_t SpaceAccount::get_free_bytes() const { return std::max<int64_t>(get_balance_bytes(), 0); }
+
+std::optional<uint64_t> SpaceAccount::try_measure_growth(RecordHeader& header) {
+  if (header.type == RecordType::kWrite) {
+    const auto blocks =
+        resolver_.try_resolve_range({header.volume_id, header.volume_offset / kBlockSize,
+                                     header.allocation_bytes / kBlockSize});
+    if (!blocks) return std::nullopt;
+    return header.allocation_bytes -
+           (std::ranges::count(*blocks, BlockSharing::kExclusive) * kBlockSize);
+  }
+  const uint64_t volume_size = state_.get_catalog().find_by_id(header.volume_id)->size_bytes();
+  std::array<uint64_t, 2> edges{header.volume_offset, header.volume_offset + header.length};
+  uint64_t growth_bytes = 0;
+  for (uint64_t& edge : edges) {
+    if (edge % kBlockSize == 0) continue;
+    const auto blocks = resolver_.try_resolve_range({header.volume_id, edge / kBlockSize, 1});
+    if (!blocks) return std::nullopt;
+    const BlockSharing sharing = blocks->front();
+    if (sharing == BlockSharing::kHole && align_up(edge, kBlockSize) <= volume_size) {
+      edge = &edge == edges.data() ? align_down(edge, kBlockSize) : align_up(edge, kBlockSize);
+    } else if (sharing != BlockSharing::kExclusive) {
+      growth_bytes += kBlockSize;
+    }
+  }
+  header.volume_offset = edges[0];
+  header.length = static_cast<uint32_t>(edges[1] - edges[0]);
+  header.allocation_bytes = get_allocation_bound(header);
+  return growth_bytes;
+}
+
+// may_fit means that only the estimated growth of the journal's records is in the way.
+Result<AdmissionResult> SpaceAccount::delay_or_refuse_write(VolumeId volume_id, bool may_fit) {
+  // Later trims are not awaited, so that a stream of them cannot delay the write forever.
+  const uint64_t blocked_offset =
+      blocked_offsets_.try_emplace(volume_id, state_.get_ring().get_head().offset).first->second;
+  if (may_fit || may_journal_free_space(blocked_offset) || store_.is_reclaiming()) {
+    request_urgent_checkpoint();
+    return AdmissionResult::kVolumeMustWait;
+  }
+  blocked_offsets_.erase(volume_id);
+  ++refused_write_count_;
+  record_probe("write.pool_full");
+  return make_error(ErrorCode::kNoSpace,
+                    "pool {} is full: of {} bytes, {} are used and {} are reserved; trim or delete "
+                    "volumes or snapshots",
+                    pool_.name, pool_.capacity_bytes, store_.get_used_bytes(),
+                    get_promised_bytes());
+}
+
+void SpaceAccount::request_urgent_checkpoint() {
+  record_probe("write.waits_for_pool_space");
+  checkpointer_.get_priority().record_blocked_write();
+  checkpointer_.request_checkpoint();
+}
+
+void SpaceAccount::update_import_promises() {
+  std::map<uint64_t, ImportPromise> previous_promises = std::exchange(import_promises_, {});
+  move_ids_by_image_.clear();
+  for (const auto& [move_id, move] : state_.get_imports().get_imports()) {
+    const ImportPromise& previous = previous_promises[move_id];
+    const uint64_t reserved_bytes = move.reserved_bytes();
+    import_promises_[move_id] = previous.reserved_bytes == reserved_bytes
+                                    ? previous
+                                    : ImportPromise{reserved_bytes, reserved_bytes};
+    for (const proto::MoveImage& image : move.images())
+      move_ids_by_image_[image.volume_id()] = move_id;
+  }
+}
+
+std::optional<uint64_t> SpaceAccount::find_added_promise(const proto::Command& command) const {
+  const VolumeCatalog& catalog = state_.get_catalog();
+  if (command.create_volume().is_reserved()) {
+    return find_size_increase(0, command.create_volume().size_bytes());
+  }
+  if (command.set_volume_limits().limits().is_reserved()) {
+    const Volume* volume = catalog.find_by_name(command.set_volume_limits().name());
+    if (volume == nullptr || is_reserved(volume)) return std::nullopt;
+    return get_allocated_size(volume->size_bytes()) - get_reusable_bytes(*volume);
+  }
+  if (command.has_resize_volume()) {
+    const Volume* volume = catalog.find_by_name(command.resize_volume().name());
+    if (!is_reserved(volume)) return std::nullopt;
+    return find_size_increase(volume->size_bytes(), command.resize_volume().size_bytes());
+  }
+  if (command.has_restore_snapshot()) return find_promise_of_restore(command.restore_snapshot());
+  if (command.has_create_snapshot())
+    return find_promise_of_copies(command.create_snapshot().volume_names());
+  if (command.has_clone_volume()) {
+    google::protobuf::RepeatedPtrField<std::string> names;
+    *names.Add() = command.clone_volume().source_name();
+    return find_promise_of_copies(names);
+  }
+  if (command.move().has_reserve_space()) {
+    const auto entry = import_promises_.find(command.move().move_id());
+    if (entry == import_promises_.end() ||
+        command.move().reserve_space() <= entry->second.unused_bytes)
+      return std::nullopt;
+    // The bound keeps the caller's sums from overflowing.
+    return std::min<uint64_t>(command.move().reserve_space() - entry->second.unused_bytes,
+                              INT64_MAX);
+  }
+  if (command.move().has_start_round()) {
+    const proto::Export* move = state_.get_exports().find_export(command.move().move_id());
+    if (move != nullptr) return find_promise_of_copies(move->volume_names());
+  }
+  return std::nullopt;
+}
+
+// Once a volume shares its blocks with a copy, overwriting them takes additional space.
+std::optional<uint64_t> SpaceAccount::find_promise_of_copies(
+    const google::protobuf::RepeatedPtrField<std::string>& names) const {
+  std::optional<uint64_t> added_bytes;
+  for (const std::string& name : names) {
+    const Volume* volume = state_.get_catalog().find_by_name(name);
+    if (is_reserved(volume)) added_bytes = added_bytes.value_or(0) + get_reusable_bytes(*volume);
+  }
+  return added_bytes;
+}
+
+// A restore frees the blocks that it stops the volume from reusing, so only a new size counts.
+std::optional<uint64_t> SpaceAccount::find_promise_of_restore(
+    const proto::Command::SnapshotSet& command) const {
+  std::optional<uint64_t> added_bytes;
+  for (const std::string& name : command.volume_names()) {
+    const Volume* volume = state_.get_catalog().find_by_name(name);
+    const Volume* snapshot =
+        state_.get_catalog().find_by_name(make_snapshot_name(name, command.name()));
+    if (!is_reserved(volume) || snapshot == nullptr) continue;
+    if (const auto increase = find_size_increase(volume->size_bytes(), snapshot->size_bytes())) {
+      added_bytes = added_bytes.value_or(0) + *increase;
+    }
+  }
+  return added_bytes;
+}
+
+uint64_t SpaceAccount::get_reusable_bytes(const Volume& volume) const {
+  const bool is_copied =
+      std::ranges::any_of(state_.get_generations(), [&volume](const Generation& generation) {
+        return has_operation_on_volume(generation, volume.id());
+      });
+  if (is_copied) return 0;
+  return std::min(store_.get_volume_private_bytes(volume.id()),
+                  get_allocated_size(volume.size_bytes()));
+}
+
+int64_t SpaceAccount::get_balance_bytes() const {
+  return static_cast<int64_t>(pool_.capacity_bytes - store_.get_used_bytes() -
+                              get_promised_bytes());
+}
+
+bool SpaceAccount::may_journal_free_space(uint64_t end_offset) const {
+  return std::ranges::any_of(state_.get_generations(), [end_offset](const Generation& generation) {
+    return generation.begin_offset < end_offset && generation.index.may_free_space();
+  });
+}
+
+}  // namespace pairstore

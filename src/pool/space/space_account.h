@@ -1,0 +1,97 @@
+#pragma once
+
+#include "pool/checkpointer.h"
+#include "pool/requests/admission_result.h"
+#include "pool/space/sharing_resolver.h"
+#include "protocol/host_protocol.h"
+
+namespace pairstore {
+
+// Decides which requests the pool has space for. It keeps two invariants:
+//
+//   used + promised + growth of the journal's records <= capacity
+//   used + all blocks of the journal's records        <= get_allocation_limit(capacity)
+//
+// "Promised" is what reserved volumes and imports have yet to use. The first invariant refuses with
+// kNoSpace, and never affects a reserved volume or a request that needs no additional space. The
+// second only delays, and ensures that every acknowledged write can be checkpointed.
+//
+// It stores nothing. A new owner counts each record of the journal as growth until its checkpoint.
+class SpaceAccount {
+ public:
+  struct Dependencies {
+    PoolLocator pool;
+    const PoolState& state;
+    Store& store;
+    Checkpointer& checkpointer;
+    Callback<> on_lookup;  // A volume that had to wait may now proceed.
+  };
+
+  explicit SpaceAccount(Dependencies dependencies);
+
+  // For the header of a kWrite or kZero record, which must be appended next if it is admitted. Sets
+  // allocation_bytes, and may extend a zeroed range over the rest of unallocated blocks.
+  Result<AdmissionResult> try_allocate(RecordHeader& header);
+  // For a command that is about to be journaled.
+  Result<AdmissionResult> try_admit_command(const proto::Command& command);
+  // For a command that has succeeded.
+  void record_command(const proto::Command& command);
+  // Call after each checkpoint.
+  void update_promises();
+
+  // As of the last checkpoint.
+  [[nodiscard]] uint64_t get_promised_bytes() const;
+  [[nodiscard]] uint64_t get_free_bytes() const;
+  [[nodiscard]] uint64_t get_refused_write_count() const { return refused_write_count_; }
+
+ private:
+  // The part of a generation's allocation_bytes that does not count as growth.
+  struct Discount {
+    uint64_t overwrite_bytes = 0;
+    uint64_t reserved_volume_bytes = 0;  // Covered by the promise, unless a command changes that.
+  };
+
+  struct ImportPromise {
+    uint64_t reserved_bytes = 0;  // As the ImportTable has it.
+    uint64_t unused_bytes = 0;
+  };
+
+  // Returns the additional space that the record takes, or nullopt until the store has answered.
+  std::optional<uint64_t> try_measure_growth(RecordHeader& header);
+  Result<AdmissionResult> delay_or_refuse_write(VolumeId volume_id, bool may_fit);
+  void request_urgent_checkpoint();
+  void update_import_promises();
+
+  // Returns nullopt if the command needs no check.
+  [[nodiscard]] std::optional<uint64_t> find_added_promise(const proto::Command& command) const;
+  [[nodiscard]] std::optional<uint64_t> find_promise_of_copies(
+      const google::protobuf::RepeatedPtrField<std::string>& names) const;
+  [[nodiscard]] std::optional<uint64_t> find_promise_of_restore(
+      const proto::Command::SnapshotSet& command) const;
+  // Returns a lower bound of the volume's space that a write reuses.
+  [[nodiscard]] uint64_t get_reusable_bytes(const Volume& volume) const;
+  // Negative if the pool is overcommitted. Ignores the journal.
+  [[nodiscard]] int64_t get_balance_bytes() const;
+  // True if a record that starts before end_offset may free space at its checkpoint.
+  [[nodiscard]] bool may_journal_free_space(uint64_t end_offset) const;
+
+  const PoolConfig& pool_;
+  const PoolState& state_;
+  Store& store_;
+  Checkpointer& checkpointer_;
+  SharingResolver resolver_;
+  uint64_t tail_offset_ = 0;  // These two are as of the last update_promises().
+  std::optional<uint64_t> metadata_version_;
+
+  absl::flat_hash_set<VolumeId> reserved_volume_ids_;
+  uint64_t volume_promise_bytes_ = 0;
+  std::map<uint64_t, ImportPromise> import_promises_;  // By move ID.
+  absl::flat_hash_map<VolumeId, uint64_t> move_ids_by_image_;
+  std::map<uint64_t, Discount> discounts_;  // By Generation::begin_offset.
+  Discount total_discount_;
+  // By volume: the journal's head when its next write first lacked space.
+  absl::flat_hash_map<VolumeId, uint64_t> blocked_offsets_;
+  uint64_t refused_write_count_ = 0;
+};
+
+}  // namespace pairstore

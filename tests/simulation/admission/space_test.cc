@@ -1,0 +1,212 @@
+#include "protocol/host_protocol.h"
+#include "simulation/admission/admission_fixture.h"
+
+namespace pairstore::simulation {
+namespace {
+
+using enum ErrorCode;
+
+constexpr uint64_t kSpaceCapacity = 16 * kMiB;
+constexpr uint64_t kDatabaseSize = 4 * kMiB;
+
+class SpaceTest : public AdmissionFixture {
+ protected:
+  SpaceTest() : AdmissionFixture({.config = make_cluster_config(kSpaceCapacity)}) {}
+
+  // Writes new blocks of the filler volume until not one more fits. Returns how much has fit.
+  uint64_t fill_pool() {
+    const uint64_t start_offset = filler_offset_;
+    for (const uint64_t size : {uint64_t{kMaxTransferSize}, uint64_t{kBlockSize}}) {
+      ErrorCode code = kOk;
+      while ((code = write_range(filler_id_, filler_offset_, size)) == kOk) filler_offset_ += size;
+      EXPECT_EQ(code, kNoSpace);
+    }
+    return filler_offset_ - start_offset;
+  }
+
+  ErrorCode write_database() { return write_range(database_id_, 0, kDatabaseSize); }
+
+  ErrorCode zero_range(VolumeId volume_id, uint64_t offset, uint64_t length) {
+    return get_code(world_.run_task(zero_volume(client_, volume_id, offset, length)));
+  }
+
+  ErrorCode create_snapshot(const std::string& name) {
+    return execute_command([&](proto::Command& command) {
+      command.mutable_create_snapshot()->set_name(name);
+      command.mutable_create_snapshot()->add_volume_names("database");
+    });
+  }
+
+  ErrorCode delete_volume(const std::string& name) {
+    return execute_command([&](proto::Command& command) {
+      command.mutable_delete_volume()->set_name(name);
+      command.set_is_forced(true);
+    });
+  }
+
+  ErrorCode set_reserved(bool is_reserved) {
+    return execute_command([&](proto::Command& command) {
+      command.mutable_set_volume_limits()->set_name("database");
+      command.mutable_set_volume_limits()->mutable_limits()->set_is_reserved(is_reserved);
+    });
+  }
+
+  ErrorCode create_reserved_volume(const std::string& name, uint64_t size_bytes) {
+    return execute_command([&](proto::Command& command) {
+      command.mutable_create_volume()->set_name(name);
+      command.mutable_create_volume()->set_size_bytes(size_bytes);
+      command.mutable_create_volume()->set_is_reserved(true);
+    });
+  }
+
+  proto::VolumeInfo query_volume(const std::string& name) {
+    return world_.run_task(client_.query_volumes(name)).value().volumes(0);
+  }
+
+  VolumeId database_id_ = add_volume("database", kDatabaseSize);
+  VolumeId filler_id_ = add_volume("filler", kGiB);
+  uint64_t filler_offset_ = 0;
+};
+
+TEST_F(SpaceTest, FullPoolCanBeOverwrittenManyTimesAlsoAfterATakeover) {
+  ASSERT_EQ(write_database(), kOk);
+  EXPECT_EQ(fill_pool(), kSpaceCapacity - kDatabaseSize);
+  for (int round = 0; round < 6; ++round) {
+    if (round == 3) cluster_.get_controller(0).kill();
+    ASSERT_EQ(write_database(), kOk);
+    ASSERT_EQ(write_range(filler_id_, 0, filler_offset_), kOk);
+    ASSERT_EQ(write_range(database_id_, kBlockSize - kSectorSize, 2 * kSectorSize), kOk);
+  }
+  EXPECT_EQ(fill_pool(), 0);
+}
+
+TEST_F(SpaceTest, OverwritesContinueWhileANeighbourIsRefused) {
+  ASSERT_EQ(write_database(), kOk);
+  std::vector<Task<Status>> writes;
+  for (int count = 0; count < 16; ++count) {
+    writes.push_back(write_volume(client_, database_id_, 0, Bytes(kDatabaseSize, std::byte{2})));
+  }
+  EXPECT_EQ(fill_pool(), kSpaceCapacity - kDatabaseSize);
+  for (Task<Status>& write : writes) EXPECT_TRUE(world_.run_task(std::move(write)));
+}
+
+TEST_F(SpaceTest, BlocksThatASnapshotSharesNeedSpaceUntilItIsDeleted) {
+  ASSERT_EQ(write_database(), kOk);
+  ASSERT_EQ(create_snapshot("first"), kOk);
+  ASSERT_EQ(write_range(database_id_, 0, kBlockSize), kOk);
+  fill_pool();
+  EXPECT_EQ(write_range(database_id_, 0, kBlockSize), kOk);
+  EXPECT_EQ(write_range(database_id_, kBlockSize, kBlockSize), kNoSpace);
+  ASSERT_EQ(delete_volume("database@first"), kOk);
+  EXPECT_EQ(write_database(), kOk);
+}
+
+TEST_F(SpaceTest, SnapshotThatIsOnlyInTheJournalAlreadySharesBlocks) {
+  ASSERT_EQ(write_database(), kOk);
+  fill_pool();
+  ASSERT_EQ(write_range(database_id_, 0, kBlockSize), kOk);
+  ASSERT_EQ(create_snapshot("first"), kOk);
+  EXPECT_EQ(write_range(database_id_, 0, kBlockSize), kNoSpace);
+}
+
+TEST_F(SpaceTest, BlockThatEveryOtherCopyHasOverwrittenNeedsNoSpace) {
+  ASSERT_EQ(write_database(), kOk);
+  ASSERT_EQ(execute_command([](proto::Command& command) {
+              command.mutable_clone_volume()->set_name("clone");
+              command.mutable_clone_volume()->set_source_name("database");
+            }),
+            kOk);
+  ASSERT_EQ(write_range(query_volume("clone").id(), 0, kMiB), kOk);
+  fill_pool();
+  EXPECT_EQ(write_range(database_id_, 0, kMiB), kOk);
+  EXPECT_EQ(write_range(database_id_, kMiB, kBlockSize), kNoSpace);
+}
+
+TEST_F(SpaceTest, UnalignedTrimsOfAFullPoolSucceedAndFreeSpace) {
+  fill_pool();
+  for (uint64_t offset = 0; offset < kDatabaseSize; offset += kBlockSize) {
+    ASSERT_EQ(zero_range(database_id_, offset + kSectorSize, kSectorSize), kOk);
+  }
+  ASSERT_EQ(zero_range(filler_id_, kSectorSize, kMiB), kOk);
+  EXPECT_EQ(world_.run_task(read_volume(client_, filler_id_, 0, kSectorSize)).value(),
+            Bytes(kSectorSize, std::byte{1}));
+  EXPECT_EQ(fill_pool(), kMiB - kBlockSize);
+}
+
+TEST_F(SpaceTest, NeighbourCannotTakeReservedSpace) {
+  ASSERT_EQ(set_reserved(true), kOk);
+  ASSERT_EQ(write_range(database_id_, 0, kMiB), kOk);
+  EXPECT_EQ(fill_pool(), kSpaceCapacity - kDatabaseSize);
+  cluster_.get_controller(0).kill();
+  EXPECT_EQ(write_database(), kOk);
+  ASSERT_EQ(zero_range(database_id_, 0, kDatabaseSize), kOk);
+  EXPECT_EQ(fill_pool(), 0);
+  EXPECT_EQ(write_database(), kOk);
+  ASSERT_EQ(zero_range(database_id_, 0, kMiB), kOk);
+  ASSERT_EQ(set_reserved(false), kOk);
+  EXPECT_EQ(fill_pool(), kMiB);
+  EXPECT_EQ(set_reserved(true), kNoSpace);
+}
+
+TEST_F(SpaceTest, SnapshotsCannotTakeReservedSpace) {
+  ASSERT_EQ(set_reserved(true), kOk);
+  for (const char* name : {"first", "second", "third"}) {
+    ASSERT_EQ(write_database(), kOk);
+    ASSERT_EQ(create_snapshot(name), kOk);
+  }
+  EXPECT_EQ(fill_pool(), 0);
+  // Only the journal has this block.
+  ASSERT_EQ(write_range(database_id_, 0, kBlockSize), kOk);
+  EXPECT_EQ(create_snapshot("fourth"), kNoSpace);
+  EXPECT_EQ(write_database(), kOk);
+
+  ASSERT_EQ(execute_command([](proto::Command& command) {
+              command.mutable_restore_snapshot()->set_name("first");
+              command.mutable_restore_snapshot()->add_volume_names("database");
+              command.set_is_forced(true);
+            }),
+            kOk);
+  PoolClient& writer = cluster_.add_client("writer");
+  ASSERT_TRUE(world_.run_task(writer.attach_volume(database_id_, /*is_forced=*/true)));
+  EXPECT_TRUE(world_.run_task(write_volume(writer, database_id_, 0, Bytes(kDatabaseSize))));
+  EXPECT_EQ(fill_pool(), 0);
+  ASSERT_EQ(delete_volume("database@second"), kOk);
+  EXPECT_EQ(create_snapshot("fourth"), kOk);
+}
+
+TEST_F(SpaceTest, ReservationsCannotExceedTheFreeSpace) {
+  ASSERT_EQ(write_database(), kOk);
+  constexpr uint64_t kFreeBytes = kSpaceCapacity - kDatabaseSize;
+  EXPECT_EQ(create_reserved_volume("large", kFreeBytes + kSectorSize), kNoSpace);
+  ASSERT_EQ(create_reserved_volume("large", kFreeBytes - kMiB), kOk);
+  const auto resize_volume = [this](uint64_t size_bytes) {
+    return execute_command([=](proto::Command& command) {
+      command.mutable_resize_volume()->set_name("large");
+      command.mutable_resize_volume()->set_size_bytes(size_bytes);
+    });
+  };
+  EXPECT_EQ(resize_volume(kFreeBytes + kSectorSize), kNoSpace);
+  EXPECT_EQ(resize_volume(kFreeBytes), kOk);
+  EXPECT_EQ(set_reserved(true), kOk);
+  EXPECT_EQ(create_reserved_volume("small", kBlockSize), kNoSpace);
+  ASSERT_EQ(delete_volume("large"), kOk);
+  EXPECT_EQ(fill_pool(), kFreeBytes);
+}
+
+TEST_F(SpaceTest, ReportsTheSpaceThatEachSnapshotAloneHolds) {
+  ASSERT_EQ(write_database(), kOk);
+  ASSERT_EQ(create_snapshot("first"), kOk);
+  ASSERT_EQ(write_range(database_id_, 0, kMiB), kOk);
+  ASSERT_EQ(create_snapshot("second"), kOk);
+  ASSERT_EQ(write_range(database_id_, kMiB / 2, kMiB), kOk);
+  run_for(std::chrono::minutes(1));
+  EXPECT_EQ(query_volume("database@first").exclusive_bytes(), kMiB);
+  EXPECT_EQ(query_volume("database@second").exclusive_bytes(), kMiB / 2);
+  EXPECT_EQ(query_volume("database").exclusive_bytes(), kMiB);
+  ASSERT_EQ(delete_volume("database@first"), kOk);
+  run_for(std::chrono::minutes(1));
+  EXPECT_EQ(query_volume("database@second").exclusive_bytes(), kMiB);
+}
+
+}  // namespace
+}  // namespace pairstore::simulation
