@@ -17,11 +17,21 @@ constexpr Duration kRepairEntryCost(100);
 }  // namespace
 
 Task<Status> BlockMapWriter::detach_unreadable_pages() {
-  for (BufferedTree* tree : {&owners_, &locations_, &dead_blocks_})
-    tree->relocate_unreadable_pages();
-  const Status status = co_await flush_family_trees();
-  if (!status || dead_blocks_.get_pending_relocation_count() == 0) co_return status;
-  co_return co_await flush_dead_blocks();
+  const std::array trees{&owners_, &locations_, &dead_blocks_};
+  const auto count_detachments = [&trees] {
+    uint64_t count = 0;
+    for (const BufferedTree* tree : trees) count += tree->get_state().detach_count;
+    return count;
+  };
+  // The keys of a detached page lead to its sibling afterwards, which can be unreadable too.
+  while (true) {
+    const uint64_t previous_count = count_detachments();
+    for (BufferedTree* tree : trees) tree->relocate_unreadable_pages();
+    Status status = co_await flush_family_trees();
+    if (status && dead_blocks_.get_pending_relocation_count() > 0)
+      status = co_await flush_dead_blocks();
+    if (!status || count_detachments() == previous_count) co_return status;
+  }
 }
 
 Task<Result<bool>> BlockMapWriter::merge_readable_data() {

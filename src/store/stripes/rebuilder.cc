@@ -8,6 +8,8 @@ namespace pairstore::stripes {
 namespace {
 
 constexpr Duration kRebuildRetryDelay = std::chrono::milliseconds(100);
+// Rows that read errors make undecodable are retried this long before they count as lost.
+constexpr Duration kReadErrorTimeout = std::chrono::seconds(60);
 // Each step takes three round trips, so a single segment at a time would leave a network idle.
 constexpr size_t kConcurrentSegmentCount = 4;
 
@@ -54,6 +56,7 @@ Task<> Rebuilder::run_rebuilds() {
     environment_.logger.log_info("rebuilt the redundancy of {} bytes in {:.1f} s", completed_bytes_,
                                  to_seconds(environment_.runtime.get_time() - start_time));
     completed_bytes_ = 0;
+    read_error_deadline_.reset();
     environment_.request_checkpoint();
   }
 }
@@ -65,12 +68,20 @@ Task<> Rebuilder::rebuild_segments(SegmentId& next_id, Pacer& pacer) {
   }
 }
 
+bool Rebuilder::try_wait_for_read_errors() {
+  const TimePoint now = environment_.runtime.get_time();
+  if (!read_error_deadline_) read_error_deadline_ = now + kReadErrorTimeout;
+  return now < *read_error_deadline_;
+}
+
 Task<> Rebuilder::rebuild_segment(SegmentPointer segment, Pacer& pacer) {
   while (!segment->is_deleted && find_first_missing_row(*segment) < segment->row_count) {
     const uint32_t first_row = find_first_missing_row(*segment);
     StripeScan scan(environment_.runtime, segment, first_row);
     co_await scan.verify_rows();
     record_probe("stripes.rebuild_rows_decoded");
+    if (scan.get_lost_row_count() > 0 && scan.has_read_error() && try_wait_for_read_errors())
+      co_return;
     ColumnSet repaired_columns;
     if (scan.is_conclusive()) repaired_columns = co_await scan.repair_columns();
     for (size_t column = 0; column < segment->column_count; ++column) {

@@ -27,11 +27,14 @@ class Rebuilder {
   Task<> rebuild_segments(SegmentId& next_id, Pacer& pacer);
   // Returns early if a disk fails.
   Task<> rebuild_segment(SegmentPointer segment, Pacer& pacer);
+  // Starts the timeout of the current rebuild at the first call. Returns false once it has passed.
+  bool try_wait_for_read_errors();
 
   StoreEnvironment& environment_;
   SegmentTable& table_;
   Condition work_added_;
   uint64_t completed_bytes_ = 0;
+  std::optional<TimePoint> read_error_deadline_;
   Task<> task_;
 };
 

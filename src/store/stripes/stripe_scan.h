@@ -23,6 +23,8 @@ class StripeScan {
   [[nodiscard]] uint32_t get_lost_row_count() const { return lost_row_count_; }
   // False if rows count as lost that a disk which did not answer may still hold.
   [[nodiscard]] bool is_conclusive() const;
+  // True if a disk has answered with an I/O error, which may pass.
+  [[nodiscard]] bool has_read_error() const { return rows_.get_unreadable_columns().any(); }
   // Counts wrong and unread cells whose correct contents are known.
   [[nodiscard]] uint32_t count_corrected_cells(size_t column) const;
 
