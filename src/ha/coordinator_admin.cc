@@ -30,6 +30,10 @@ proto::PoolStatus Coordinator::get_status() const {
       replica_.is_indexed && generations.size() == 1 && !generations.front().has_records;
   status.set_journal_used_bytes(has_only_padding ? 0 : replica_.get_ring().get_used_bytes());
   status.set_journal_size_bytes(replica_.get_ring().get_capacity());
+  DamageTable& damage = replica_.get_ring().get_damage_table();
+  status.set_journal_damaged_range_count(damage.get_range_count());
+  status.set_journal_repaired_range_count(damage.get_counters().repaired_range_count);
+  status.set_journal_lost_range_count(damage.get_counters().lost_range_count);
   status.set_is_link_up(partner_.get_status() && !partner_.get_alert());
   status.set_is_partner_watchdog_up(partner_.is_watchdog_up());
   status.set_session_count(node_.replica.state.get_sessions().get_session_count());
@@ -45,6 +49,7 @@ proto::PoolStatus Coordinator::get_status() const {
   }
 
   status.set_is_serving(true);
+  status.set_mirror_obstacle(ownership_->get_replicator().get_mirror_obstacle());
   // An operator relies on in_sync, so it is shown only once it has a majority.
   if (get_record().mirror_state() == proto::MIRROR_STATE_IN_SYNC && !ownership_->is_in_sync()) {
     status.mutable_record()->set_mirror_state(proto::MIRROR_STATE_RESYNCING);

@@ -1,0 +1,235 @@
+// Damage at chosen bytes of chosen copies of the journal.
+#include <gmock/gmock.h>
+
+#include "base/test_hooks.h"
+#include "journal/record.h"
+#include "simulation/simulator/fault.h"
+
+namespace pairstore::simulation {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+constexpr size_t kOwnerIndex = 0;
+constexpr size_t kPartnerIndex = 1;
+constexpr uint64_t kDamagedSectorIndex = 3;
+
+// Has one acknowledged write of two blocks, which no checkpoint removes from the journals unless
+// the test causes one.
+class JournalDamageTest : public testing::Test {
+ public:
+  JournalDamageTest() {
+    get_test_hooks().probe_counts.clear();
+    EXPECT_TRUE(cluster.wait_until_healthy());
+    EXPECT_TRUE(world.run_task(client.open_session()));
+    volume_id = world.run_task(create_volume(client, "volume", kMiB)).value();
+    world.run_for(1s);
+    write_new_data();
+  }
+  JournalDamageTest(const JournalDamageTest&) = delete;
+  JournalDamageTest& operator=(const JournalDamageTest&) = delete;
+  ~JournalDamageTest() override { get_test_hooks().mutation = kNoMutation; }
+
+  static ClusterOptions make_options() {
+    ClusterOptions options;
+    options.config.settings.checkpoint.interval = std::chrono::hours(1);
+    options.config.settings.giveback.automatic = false;
+    return options;
+  }
+
+  void write_new_data() {
+    for (std::byte& value : data)
+      value = static_cast<std::byte>(world.get_random().draw_below(256));
+    ASSERT_TRUE(world.run_task(write_volume(client, volume_id, 0, data)));
+    const std::string path =
+        cluster.get_pool().get_pair().controllers[kOwnerIndex].directory + "/journal";
+    SimulatedFile& file = owner.get_machine().get_storage().get_file(path);
+    const Bytes ring = file.read_bytes(kBlockSize, file.get_size() - kBlockSize);
+    payload_offset = std::ranges::search(ring, data).begin() - ring.begin();
+  }
+
+  void damage_sector(size_t controller_index, uint64_t sector_index = kDamagedSectorIndex) {
+    flip_journal_bit(cluster, controller_index, payload_offset + (sector_index * kSectorSize), 0);
+  }
+
+  Result<Bytes> read_data() {
+    return world.run_task(read_volume(client, volume_id, 0, data.size()));
+  }
+
+  // The new owner's first checkpoint empties the journal.
+  void hand_over_and_checkpoint() {
+    ASSERT_TRUE(world.run_task(cluster.hand_over(kOwnerIndex)));
+    ASSERT_TRUE(wait_until_journal_is_empty(partner));
+  }
+
+  bool wait_until_journal_is_empty(SimulatedController& controller) {
+    return cluster.poll_until([&] {
+      return controller.get_status().is_serving() &&
+             controller.get_status().journal_used_bytes() < data.size();
+    });
+  }
+
+  void expect_only_damaged_sector_fails() {
+    for (uint64_t offset = 0; offset < data.size(); offset += kSectorSize) {
+      const auto sector = world.run_task(read_volume(client, volume_id, offset, kSectorSize));
+      if (offset == kDamagedSectorIndex * kSectorSize) {
+        EXPECT_EQ(sector.error().code, ErrorCode::kIoError);
+      } else {
+        EXPECT_EQ(sector, copy_bytes(ByteSpan(data).subspan(offset, kSectorSize))) << offset;
+      }
+    }
+  }
+
+  SimulatedCluster cluster{make_options()};
+  World& world = cluster.get_world();
+  SimulatedController& owner = cluster.get_controller(kOwnerIndex);
+  SimulatedController& partner = cluster.get_controller(kPartnerIndex);
+  PoolClient& client = cluster.add_client("host");
+  VolumeId volume_id = 0;
+  Bytes data = Bytes(2 * kBlockSize);
+  uint64_t payload_offset = 0;
+};
+
+TEST_F(JournalDamageTest, ReadIsRepairedFromTheMirror) {
+  damage_sector(kOwnerIndex);
+  EXPECT_EQ(read_data(), data);
+  EXPECT_EQ(get_test_hooks().probe_counts["read.waits_for_journal_repair"], 1);
+  EXPECT_EQ(owner.get_status().journal_repaired_range_count(), 1);
+}
+
+TEST_F(JournalDamageTest, ReadIsWrongWithoutVerification) {
+  get_test_hooks().mutation = "journal-verification";
+  damage_sector(kOwnerIndex);
+  EXPECT_NE(read_data().value(), data);
+}
+
+TEST_F(JournalDamageTest, CheckpointRepairsWhatNoScrubHasFound) {
+  get_test_hooks().mutation = "journal-scrub";
+  damage_sector(kPartnerIndex);
+  hand_over_and_checkpoint();
+  EXPECT_EQ(get_test_hooks().probe_counts["checkpoint.meets_journal_damage"], 1);
+  EXPECT_EQ(read_data(), data);
+}
+
+TEST_F(JournalDamageTest, CheckpointIsWrongWithoutVerification) {
+  get_test_hooks().mutation = "journal-verification";
+  damage_sector(kPartnerIndex);
+  hand_over_and_checkpoint();
+  EXPECT_NE(read_data().value(), data);
+}
+
+TEST_F(JournalDamageTest, PartialBlockIsRepairedBeforeItIsAssembled) {
+  get_test_hooks().mutation = "journal-scrub";
+  ASSERT_TRUE(world.run_task(zero_volume(client, volume_id, 0, kSectorSize)));
+  std::fill_n(data.begin(), kSectorSize, std::byte{0});
+  damage_sector(kPartnerIndex);
+  hand_over_and_checkpoint();
+  EXPECT_EQ(read_data(), data);
+}
+
+TEST_F(JournalDamageTest, ScrubRepairsTheMirrorBeforeItIsNeeded) {
+  damage_sector(kPartnerIndex);
+  world.run_for(1s);
+  owner.kill();
+  EXPECT_EQ(read_data(), data);
+}
+
+TEST_F(JournalDamageTest, SurvivorWithoutAScrubWaitsForTheIntactCopy) {
+  get_test_hooks().mutation = "journal-scrub";
+  damage_sector(kPartnerIndex);
+  world.run_for(1s);
+  owner.kill();
+  Task<Result<Bytes>> read = read_volume(client, volume_id, 0, data.size());
+  world.run_for(10s);
+  EXPECT_TRUE(read.is_running());
+  EXPECT_EQ(partner.get_status().journal_damaged_range_count(), 1);
+  owner.start();
+  EXPECT_EQ(world.run_task(std::move(read)), data);
+  EXPECT_TRUE(cluster.wait_until_healthy());
+}
+
+TEST_F(JournalDamageTest, EveryHeaderBitIsRepairedOnBothControllers) {
+  for (size_t bit = 0; bit < sizeof(RecordHeader) * CHAR_BIT; ++bit) {
+    flip_journal_bit(cluster, bit % 2, payload_offset - sizeof(RecordHeader) + (bit / CHAR_BIT),
+                     bit % CHAR_BIT);
+    world.run_for(150ms);
+  }
+  EXPECT_EQ(owner.get_status().journal_repaired_range_count(), 256);
+  EXPECT_EQ(partner.get_status().journal_repaired_range_count(), 256);
+}
+
+TEST_F(JournalDamageTest, CopiesWithDifferentDamagedSectorsRepairEachOther) {
+  damage_sector(kOwnerIndex, 1);
+  damage_sector(kPartnerIndex, 2);
+  world.run_for(1s);
+  owner.kill();
+  EXPECT_EQ(read_data(), data);
+}
+
+TEST_F(JournalDamageTest, SectorThatIsDamagedAgainDuringASlowRepairIsNotLost) {
+  cluster.get_shelf(0).get_storage().set_stalled(true);
+  for (int count = 0; count < 2; ++count) {
+    damage_sector(kOwnerIndex);
+    world.run_for(150ms);
+  }
+  cluster.get_shelf(0).get_storage().set_stalled(false);
+  EXPECT_EQ(read_data(), data);
+  EXPECT_EQ(owner.get_status().journal_lost_range_count(), 0);
+}
+
+TEST_F(JournalDamageTest, OwnerWithAStaleMirrorRepairsFromTheDiskLog) {
+  partner.kill();
+  ASSERT_TRUE(wait_until_journal_is_empty(owner));
+  write_new_data();
+  damage_sector(kOwnerIndex);
+  EXPECT_EQ(read_data(), data);
+}
+
+TEST_F(JournalDamageTest, OnlyASectorWithoutAnIntactCopyFails) {
+  damage_sector(kOwnerIndex);
+  damage_sector(kPartnerIndex);
+  expect_only_damaged_sector_fails();
+  ASSERT_TRUE(wait_until_journal_is_empty(owner));
+  expect_only_damaged_sector_fails();
+  EXPECT_EQ(owner.get_status().journal_lost_range_count(), 1);
+  write_new_data();
+  EXPECT_EQ(read_data(), data);
+}
+
+// The write is newer than the mailbox's committed position, and is the last record.
+TEST_F(JournalDamageTest, DamageDoesNotShortenTheChainOfAStoppedController) {
+  owner.kill();
+  partner.kill();
+  damage_sector(kOwnerIndex);
+  owner.start();
+  world.run_for(10s);
+  EXPECT_FALSE(cluster.find_owner());
+  EXPECT_THAT(owner.get_status().takeover_obstacle(), testing::HasSubstr("is damaged"));
+  partner.start();
+  EXPECT_EQ(read_data(), data);
+}
+
+TEST_F(JournalDamageTest, ChainIsShortenedWithoutTheAcknowledgedPosition) {
+  get_test_hooks().mutation = "journal-acknowledged-position";
+  owner.kill();
+  partner.kill();
+  damage_sector(kOwnerIndex);
+  owner.start();
+  EXPECT_NE(read_data(), data);
+}
+
+TEST_F(JournalDamageTest, StoppedControllersWithDifferentDamagedRecordsRecover) {
+  const uint64_t first_payload_offset = payload_offset;
+  write_new_data();
+  owner.kill();
+  partner.kill();
+  damage_sector(kOwnerIndex);
+  flip_journal_bit(cluster, kPartnerIndex, first_payload_offset, 0);
+  owner.start();
+  partner.start();
+  EXPECT_EQ(read_data(), data);
+}
+
+}  // namespace
+}  // namespace pairstore::simulation
