@@ -17,6 +17,18 @@ volume was gone or a snapshot had holes. After it in the source, both pools serv
 The cost of the third is availability in one case. A source that is rolled back between the preparation and
 the checkpoint of the commit withholds the volumes until a manager reaches both pools.
 
+**Measurements.** `bench/volume_move.py --size 256M --trials 1`, three runs of each release in turn, on a
+32-core Xeon VM with a load average of 30 to 58 from other work, adaptive polling, and journals and disks on
+its virtual disk. 0.1.0 was built with g++ -O2 and the new code with clang -O1, so the comparison is rough.
+
+| Load | Cutover, 0.1.0 | Cutover, new | Host's longest pause, 0.1.0 | Host's longest pause, new |
+|---|---|---|---|---|
+| 2,000 requests/s | 2.5 to 3.6 ms | 1.6 to 7.0 ms | 15 to 20 ms | 16 to 25 ms |
+| 20,000 requests/s | 6 to 22 ms | 6 to 11 ms | 35 to 56 ms | 31 to 86 ms |
+| Unlimited, queue depth 32 | 5 to 12 ms | 13 to 18 ms | 35 to 54 ms | 59 to 106 ms |
+
+The whole command took 1.3 to 5.6 s instead of 0.6 to 2.9 s. It now includes three waits for checkpoints.
+
 **Revert, not repeat.** When the destination loses the activation, copying the retained data again into
 the same images would let a delayed write of a fenced mover land on a live volume. New images have new
 IDs, which hosts that already hold a redirect do not know. So the source takes the volumes back, and the
@@ -35,7 +47,8 @@ the revert is the right outcome.
 - Discarding the import right after `finish_export` looked harmless. A source that loses that record is
   committed again, finds no import, and reverts: both pools serve the volume (`move-end-checkpoint`).
 - The first 100 simulated seeds failed 12 times, all because a host that held a redirect to an aborted
-  import reported a missing volume. It now asks the source again.
+  import reported a missing volume. It now asks the source again. Six of the next 500 failed because it
+  ignored the source's answer that it had lost data too.
 - With real processes, a copy limited to 16 KiB/s noticed a rollback after 48 s, and its import blocked the
   next move meanwhile. The mover now asks both pools every 250 ms.
 

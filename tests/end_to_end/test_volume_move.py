@@ -110,6 +110,7 @@ def test_listings_clones_and_snapshots_find_volumes_during_cutovers(cluster: Clu
     volumes = [cluster.create_volume(name, "1M") for name in ("data", "log")]
     group = ("--volume", "data", "--volume", "log")
     cluster.run("snapshot", "create", "nightly", *group)
+    host = register_host(cluster, "db1", "log")
 
     def move_repeatedly() -> None:
         for pair in ("pair1", "pair0") * 15:
@@ -120,6 +121,9 @@ def test_listings_clones_and_snapshots_find_volumes_during_cutovers(cluster: Clu
         assert [name for name in names if name != "copy"] == volumes
         snapshots = cluster.run_json("snapshot", "list")["snapshots"]
         assert [entry["volume"] for entry in snapshots if entry["name"] == "nightly"] == volumes
+
+    def check_listing_of_host() -> None:
+        assert [volume["name"] for volume in host.run_json("volume", "list")["volumes"]] == ["log"]
 
     def clone_snapshot() -> None:
         cluster.run("volume", "clone", "copy", "--from", "data@nightly")
@@ -133,9 +137,10 @@ def test_listings_clones_and_snapshots_find_volumes_during_cutovers(cluster: Clu
         while not moves.done():
             action()
 
-    with ThreadPoolExecutor(max_workers=4) as executor:
+    actions = (check_listings, check_listing_of_host, clone_snapshot, snapshot_group)
+    with ThreadPoolExecutor(max_workers=len(actions) + 1) as executor:
         moves = executor.submit(move_repeatedly)
-        list(executor.map(repeat_during_moves, (check_listings, clone_snapshot, snapshot_group)))
+        list(executor.map(repeat_during_moves, actions))
         moves.result()
 
 

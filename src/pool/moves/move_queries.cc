@@ -178,4 +178,21 @@ void add_moving_names(const PoolState& state, const std::string& selector,
   for (const auto& [move_id, move] : state.get_imports().get_imports()) add_names(move);
 }
 
+void add_mapped_moving_names(const PoolState& state, std::string_view host_name,
+                             proto::QueryResult& result) {
+  const auto add_name = [&](const proto::MoveItem& item) {
+    const auto& mappings = item.access().mappings();
+    if (std::ranges::find(mappings, host_name, &proto::VolumeAccess::Mapping::host_name) !=
+        mappings.end()) {
+      result.add_moving_names(split_snapshot_name(item.name()).first);
+    }
+  };
+  for (const proto::Export& move : state.get_exports().get_exports()) {
+    std::ranges::for_each(move.retained_items(), add_name);
+  }
+  for (const auto& [move_id, move] : state.get_imports().get_imports()) {
+    std::ranges::for_each(move.images(), add_name, &proto::MoveImage::item);
+  }
+}
+
 }  // namespace pairstore

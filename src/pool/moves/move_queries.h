@@ -43,5 +43,8 @@ class MoveQueryHandler {
 // Sets QueryResult.moving_names.
 void add_moving_names(const PoolState& state, const std::string& selector,
                       proto::QueryResult& result);
+// Sets it for the listing of a registered host, which must reveal only that host's volumes.
+void add_mapped_moving_names(const PoolState& state, std::string_view host_name,
+                             proto::QueryResult& result);
 
 }  // namespace pairstore
