@@ -90,6 +90,24 @@ def test_registered_host_keeps_its_claim_and_releases_it(cluster: Cluster) -> No
         writer.verify_contents()
 
 
+def test_uuid_and_fences_move_with_the_volume(cluster: Cluster) -> None:
+    fenced = register_host(cluster, "db1", cluster.create_volume("data"))
+    successor = register_host(cluster, "db2", "data")
+    with Gateway(fenced, ["data"]), Gateway(successor, ["data"], "--force"):
+        pass
+    before = cluster.run_json("volume", "show", "data")
+    cluster.run("volume", "move", "data", "--to", "pair1")
+    after = cluster.run_json("volume", "show", "data")
+    assert (after["uuid"], after["fences"]) == (before["uuid"], ["db1"])
+
+    socket_path = cluster.directory / "fenced.sock"
+    refusal = fenced.run("attach", "data", "--socket", socket_path, expected_status=1)
+    assert "has been fenced" in refusal.stderr
+    cluster.run("volume", "unfence", "data", "db1")
+    with Gateway(fenced, ["data"]) as gateway:
+        VerifyingWriter(gateway.connect("data")).write_batch(10)
+
+
 def test_catalog_commands_succeed_during_cutovers(cluster: Cluster) -> None:
     cluster.create_volume("data")
 

@@ -279,7 +279,7 @@ class VolumeClient final : public PoolClient {
 
   // The destination may have lost data before this client had a connection there. Returns false
   // if there is nothing to compare.
-  Task<Result<bool>> check_identity(Location destination) {
+  Task<Result<bool>> check_identity(Location destination) const {
     if (expected_.name.empty()) co_return false;
     const auto result = co_await destination.client->query_volumes(expected_.name);
     if (!result) co_return forward_error(result);

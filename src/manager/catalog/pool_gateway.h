@@ -38,7 +38,7 @@ class PoolGateway {
                                                       Duration timeout);
   Result<proto::QueryResult> query_pool(const PoolLocator& pool, const std::string& selector,
                                         Duration timeout);
-  // Like query_pools().
+  // Sends query to all of pools concurrently. The result is in their order.
   std::vector<Result<proto::MoveQueryResult>> query_moves(const std::vector<PoolLocator>& pools,
                                                           const proto::MoveQuery& query,
                                                           Duration timeout);
@@ -75,9 +75,9 @@ class PoolGateway {
                                      const ClientCall<T>& call, Duration timeout);
 
   std::unique_ptr<UringRuntime> runtime_;
-  // These four belong to the event loop thread.
+  // The members up to is_cancelled_ belong to the event loop thread.
   std::map<std::string, std::shared_ptr<PoolClient>> clients_;  // By pool name.
-  std::map<std::string, size_t> call_counts_;                   // Likewise.
+  std::map<std::string, size_t> call_counts_;                   // By pool name.
   TaskSet tasks_;
   bool is_cancelled_ = false;
   std::jthread thread_;

@@ -27,14 +27,14 @@ class MoveCluster {
   // Returns the client of a new host that knows only one pair.
   PoolClient& add_host(VolumeId volume_id, const PoolClientOptions& options = {},
                        size_t pair_index = 0);
-  // These record their requests in the history, and expect each to succeed.
+  // The load functions record their requests in the history, and expect each to succeed.
   void write_randomly(PoolClient& client, VolumeId volume_id, int request_count);
   void start_load(PoolClient& client, VolumeId volume_id, Duration max_think_time);
   void stop_load_and_check_history();
 
   Move begin_move(size_t source_index, size_t destination_index, std::vector<std::string> names,
                   uint64_t max_bytes_per_second = 0);
-  // Like a manager: repeats run_move() until the move has ended, and finishes it.
+  // Repeats run_move() until the move has ended, and finishes it, as a manager does.
   Result<proto::MoveProgress> complete_move(const Move& move);
   // Expects no volume, hidden volume, unfinished move or used block.
   void expect_empty_pool(size_t pair_index);
