@@ -119,6 +119,22 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/reserved:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    put:
+      summary: Guarantee space for the whole size of a volume, or end that guarantee
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Reservation'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Volume'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/volumes/{name}/clones:
     parameters:
       - $ref: '#/components/parameters/Name'
@@ -582,12 +598,13 @@ components:
     Volume:
       type: object
       additionalProperties: false
-      required: [name, uuid, size_bytes, used_bytes, pool, home_owner, hosts, shared, writer, limits]
+      required: [name, uuid, size_bytes, used_bytes, reserved, pool, home_owner, hosts, shared, writer, limits]
       properties:
         name: {type: string}
         uuid: {type: string, format: uuid, description: 'Never reused, and unchanged by a move'}
         size_bytes: {type: integer, format: int64, minimum: 0}
         used_bytes: {type: integer, format: int64, minimum: 0}
+        reserved: {type: boolean}
         pool: {type: string}
         home_owner: {type: string}
         hosts: {type: array, items: {$ref: '#/components/schemas/Mapping'}}
@@ -652,7 +669,14 @@ components:
         size_bytes: {type: integer, format: int64, minimum: 0}
         controller: {type: string, description: 'A home owner, pair or pool to use'}
         shared: {type: boolean}
+        reserved: {type: boolean, description: 'Guarantee space for the whole size'}
         beside: {type: string, description: 'A volume whose pool to use'}
+    Reservation:
+      type: object
+      additionalProperties: false
+      required: [reserved]
+      properties:
+        reserved: {type: boolean}
     Force:
       type: object
       additionalProperties: false
@@ -764,13 +788,18 @@ components:
     Snapshot:
       type: object
       additionalProperties: false
-      required: [volume, name, uuid, created, size_bytes, pool]
+      required: [volume, name, uuid, created, size_bytes, exclusive_bytes, pool]
       properties:
         volume: {type: string}
         name: {type: string}
         uuid: {type: string, format: uuid}
         created: {type: string, format: date-time}
         size_bytes: {type: integer, format: int64, minimum: 0}
+        exclusive_bytes:
+          type: integer
+          format: int64
+          nullable: true
+          description: 'The space that deleting it frees, or null until that is measured'
         pool: {type: string}
     SnapshotList:
       type: object

@@ -84,11 +84,26 @@ groups:
 
       - alert: PairstorePoolFilling
         expr: |
-          max by (job, pair, pool) (pairstore_pool_used_bytes / pairstore_pool_capacity_bytes) > 0.8
+          max by (job, pair, pool) (
+            (pairstore_pool_used_bytes + pairstore_pool_reserved_bytes or pairstore_pool_used_bytes)
+            / pairstore_pool_capacity_bytes
+          ) > 0.8
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.pool }} is {{ $value | humanizePercentage }} full."
+
+      - alert: PairstorePoolFull
+        expr: max by (job, pair, pool) (pairstore_pool_full) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.pool }} refuses writes that need additional space."
+
+      - alert: PairstoreLimitYielding
+        expr: max by (job, pair, pool) (pairstore_pool_yielding_limits) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A volume of {{ $labels.pool }} exceeds its limit; `pairstore status` names it."
 
       - alert: PairstoreDataUnprotected
         expr: max by (job, pair, pool) (pairstore_pool_unprotected_bytes) > 0

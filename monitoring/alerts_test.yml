@@ -217,6 +217,29 @@ tests:
             exp_annotations:
               summary: "p is 85% full."
 
+  - name: a pool is full, and a limit yields
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_full{node="a", pool="p"}
+        values: 0x4 1x4
+      - series: pairstore_pool_yielding_limits{node="a", pool="p"}
+        values: 0x4 2x4
+    alert_rule_test:
+      - {alertname: PairstorePoolFull, eval_time: 4m, exp_alerts: []}
+      - {alertname: PairstoreLimitYielding, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstorePoolFull
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "p refuses writes that need additional space."
+      - alertname: PairstoreLimitYielding
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: p}
+            exp_annotations:
+              summary: "A volume of p exceeds its limit; `pairstore status` names it."
+
   - name: data is written without parity
     interval: 1m
     input_series:

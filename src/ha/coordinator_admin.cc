@@ -60,6 +60,10 @@ proto::PoolStatus Coordinator::get_status() const {
   status.set_used_bytes(usage.used_bytes);
   status.set_provisioned_sector_count(
       node_.replica.state.get_catalog().count_provisioned_sectors());
+  *status.mutable_space() = ownership_->get_server().describe_space();
+  for (const std::string& name : ownership_->get_server().list_yielding_volumes()) {
+    status.add_yielding_volume_names(name);
+  }
   status.set_degraded_bytes(usage.degraded_bytes);
   status.set_checkpoint_obstacle(ownership_->get_checkpoint_obstacle());
   if (const auto disks = get_disk_manager()) {

@@ -20,13 +20,16 @@ Task<Result<Samples>> fetch_samples(Runtime& runtime, const ClusterConfig& confi
   for (size_t index = 0; index < views.size(); ++index) {
     const PoolLocator& pool = views[index].pool;
     const proto::PoolStatus& status = views[index].get_best_reply();
-    const double capacity = get_running_configuration(pool, status).pool.capacity_bytes;
+    const uint64_t capacity_bytes = get_running_configuration(pool, status).pool.capacity_bytes;
+    const double capacity = capacity_bytes;
+    const uint64_t taken_bytes = status.used_bytes() + status.space().reserved_bytes();
     samples[pool.get_pool().name] = {
         .is_online = views[index].get_server_index().has_value(),
         .provisioned_fraction = status.provisioned_sector_count() / capacity * kSectorSize,
-        .used_fraction = status.used_bytes() / capacity,
+        .used_fraction = taken_bytes / capacity,
         .survivor_load = estimate_survivor_load(
-            std::span(views).subspan(index - pool.pool_index, pool.get_pair().pools.size()))};
+            std::span(views).subspan(index - pool.pool_index, pool.get_pair().pools.size())),
+        .free_bytes = capacity_bytes - std::min(capacity_bytes, taken_bytes)};
   }
   co_return samples;
 }
@@ -52,6 +55,19 @@ void Placer::refresh_samples() {
       pools_.run_task<Samples>([&](Runtime& runtime) { return fetch_samples(runtime, config); });
   const std::scoped_lock lock(mutex_);
   if (samples) samples_ = std::move(*samples);
+}
+
+std::vector<PoolLocator> Placer::select_pools_with_space(const std::vector<PoolLocator>& candidates,
+                                                         uint64_t size_bytes) {
+  if (candidates.size() == 1) return candidates;
+  refresh_samples();
+  const std::scoped_lock lock(mutex_);
+  std::vector<PoolLocator> selection;
+  for (const PoolLocator& pool : candidates) {
+    const PoolSample& sample = samples_[pool.get_pool().name];
+    if (sample.is_online && sample.free_bytes >= size_bytes) selection.push_back(pool);
+  }
+  return selection.empty() ? candidates : selection;
 }
 
 PoolLocator Placer::choose_pool(const std::vector<PoolLocator>& candidates, uint64_t size_bytes) {

@@ -10,6 +10,7 @@ struct PoolSample {
   double provisioned_fraction = 0;  // Of the capacity. Thin volumes can take it far above 1.
   double used_fraction = 0;
   double survivor_load = 0;  // Of the pool's pair. See admin/pair_load.h.
+  uint64_t free_bytes = 0;   // Neither used nor reserved.
 };
 
 // Returns the index of the best of samples for a new volume. Requires that samples is not empty.
@@ -24,6 +25,10 @@ class Placer {
   void refresh_samples();
   // Requires that candidates is not empty. Blocks only if one of them has never been sampled.
   PoolLocator choose_pool(const std::vector<PoolLocator>& candidates, uint64_t size_bytes);
+  // Measures the pools, and returns the candidates that have size_bytes free. If none has, it
+  // returns them all, so that the chosen pool explains the refusal.
+  std::vector<PoolLocator> select_pools_with_space(const std::vector<PoolLocator>& candidates,
+                                                   uint64_t size_bytes);
 
  private:
   ClusterFile& cluster_file_;

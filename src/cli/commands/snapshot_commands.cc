@@ -25,11 +25,13 @@ Json make_snapshot_set(const SnapshotArguments& arguments) {
 }
 
 void print_snapshot_table(const Json& listing) {
-  Table table{{"SNAPSHOT", "CREATED", "SIZE", "POOL"}};
+  Table table{{"SNAPSHOT", "CREATED", "SIZE", "EXCLUSIVE", "POOL"}};
   for (const Json& snapshot : listing.at("snapshots")) {
+    const Json exclusive_bytes = snapshot.value("exclusive_bytes", Json());
     table.push_back({make_snapshot_name(snapshot["volume"].get<std::string>(),
                                         snapshot["name"].get<std::string>()),
                      snapshot["created"], format_rounded_size(snapshot["size_bytes"]),
+                     exclusive_bytes.is_null() ? "-" : format_rounded_size(exclusive_bytes),
                      snapshot["pool"]});
   }
   print_table(table);

@@ -32,6 +32,21 @@ void append_path_note(const Json& pool, Table& notes) {
                                      format_host_names(names) + "; see `pairstore host paths`"});
 }
 
+std::string describe_space(const Json& pool) {
+  std::string state = "Full: writes that need additional space fail";
+  if (!pool["full"].get<bool>()) {
+    state = fmt::format("Over {}% used or reserved", kNearlyFullPercent);
+    if (const Json& days = pool["days_until_full"]; !days.is_null()) {
+      state += fmt::format(", and full in {:.1f} days", days.get<double>());
+    }
+  }
+  return fmt::format(
+      "{} ({} provisioned, {} reserved, {} in single snapshots); trim or delete volumes or "
+      "snapshots",
+      state, format_rounded_size(pool["provisioned_bytes"]),
+      format_rounded_size(pool["reserved_bytes"]), format_rounded_size(pool["snapshot_bytes"]));
+}
+
 void append_pool_notes(const Json& pool, Table& notes) {
   const auto get_text = [&pool](const char* key) { return pool[key].get<std::string>(); };
   const auto add_note = [&](const std::string& text) { notes.push_back({get_text("name"), text}); };
@@ -68,10 +83,12 @@ void append_pool_notes(const Json& pool, Table& notes) {
     add_note("The cluster file is not in effect: " + get_text("configuration_mismatch") +
              "; copy it to the controllers and run `pairstore rolling-restart`");
   }
-  if (pool["nearly_full"].get<bool>()) {
-    add_note(fmt::format(
-        "Over {}% used: writes fail when it is full; trim or delete volumes or snapshots",
-        kNearlyFullPercent));
+  if (pool["full"].get<bool>() || pool["nearly_full"].get<bool>()) add_note(describe_space(pool));
+  for (const Json& name : pool["yielding_volumes"]) {
+    add_note(
+        fmt::format("The limit of {} yields, because a host's commands would time out; raise it, "
+                    "or reduce the host's queue depth",
+                    name.get<std::string>()));
   }
   if (pool["unprotected_bytes"] != 0) {
     add_note(format_rounded_size(pool["unprotected_bytes"]) +

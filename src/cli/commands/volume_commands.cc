@@ -19,6 +19,8 @@ struct VolumeArguments {
   std::optional<uint64_t> bytes_per_second;
   std::optional<uint64_t> weight;
   bool is_shared = false;
+  bool is_reserved = false;
+  bool ends_reservation = false;
   bool is_forced = false;
   bool is_json = false;
 
@@ -27,8 +29,10 @@ struct VolumeArguments {
   }
 };
 
-std::string format_limits(const Json& limits) {
+std::string format_limits(const Json& volume) {
+  const Json& limits = volume["limits"];
   std::vector<std::string> parts;
+  if (volume.value("reserved", false)) parts.emplace_back("reserved");
   if (const uint64_t iops = limits["iops"]) parts.push_back(fmt::format("{} IOPS", iops));
   if (const uint64_t rate = limits["bytes_per_second"]) parts.push_back(format_size(rate) + "/s");
   if (limits["weight"] != kDefaultVolumeWeight)
@@ -58,7 +62,7 @@ void print_volume_table(const Json& volumes) {
     table.push_back({volume["name"], format_rounded_size(volume["size_bytes"]),
                      format_rounded_size(volume["used_bytes"]), volume["pool"],
                      volume["home_owner"], format_hosts(volume), format_writer(volume),
-                     format_limits(volume["limits"])});
+                     format_limits(volume)});
   }
   print_table(table);
 }
@@ -82,6 +86,7 @@ Status create_volume(const ApiCaller& api, const VolumeArguments& arguments) {
   Json body{{"name", arguments.name}, {"size_bytes", arguments.size_bytes}};
   if (!arguments.controller_name.empty()) body["controller"] = arguments.controller_name;
   if (arguments.is_shared) body["shared"] = true;
+  if (arguments.is_reserved) body["reserved"] = true;
   if (!arguments.beside_name.empty()) body["beside"] = arguments.beside_name;
   return print_volume(api.send_request("POST", "/v1/volumes", body), arguments);
 }
@@ -107,6 +112,11 @@ Status limit_volume(const ApiCaller& api, const VolumeArguments& arguments) {
   if (arguments.bytes_per_second) body["bytes_per_second"] = *arguments.bytes_per_second;
   if (arguments.weight) body["weight"] = *arguments.weight;
   return print_volume(api.send_request("PATCH", arguments.get_path("/limits"), body), arguments);
+}
+
+Status reserve_volume(const ApiCaller& api, const VolumeArguments& arguments) {
+  const Json body{{"reserved", !arguments.ends_reservation}};
+  return print_volume(api.send_request("PUT", arguments.get_path("/reserved"), body), arguments);
 }
 
 Status delete_volume(const ApiCaller& api, const VolumeArguments& arguments) {
@@ -165,21 +175,25 @@ void add_volume_commands(Command& root) {
   const Command show = add_command("show", "Show one volume", show_volume);
   const Command resize = add_command("resize", "Grow a volume", resize_volume);
   Command limit = add_command("limit", "Change the given limits of a volume", limit_volume);
+  Command reserve =
+      add_command("reserve", "Guarantee space for the whole size of a volume", reserve_volume);
   Command remove = add_command("delete", "Delete a volume and its data", delete_volume);
 
-  for (Command command : {create, clone, show, resize, limit, remove}) {
+  for (Command command : {create, clone, show, resize, limit, reserve, remove}) {
     command.add_option("NAME", arguments->name, "Volume name").set_required();
   }
   for (Command command : {create, resize}) {
     command.add_size_option("--size", arguments->size_bytes, "Size, such as 256M").set_required();
   }
-  for (Command command : {create, clone, list, show, resize, limit})
+  for (Command command : {create, clone, list, show, resize, limit, reserve})
     command.add_json_flag(arguments->is_json);
   create.add_option("--controller", arguments->controller_name,
                     "Home owner (default: chosen by capacity and load)");
   create.add_option("--beside", arguments->beside_name,
                     "Use this volume's pool, so that one snapshot can cover both");
   create.add_flag("--shared", arguments->is_shared, "Let several hosts write at the same time");
+  create.add_flag("--reserve", arguments->is_reserved, "Guarantee space for its whole size");
+  reserve.add_flag("--off", arguments->ends_reservation, "End the guarantee");
   remove.add_flag("--force", arguments->is_forced, "Delete it even if a host is writing it");
   add_mapping_commands(volume);
   clone.add_option("--from", arguments->source_name, "VOLUME@SNAPSHOT, or a volume as it is now")

@@ -80,6 +80,7 @@ Json describe_pool(const PoolView& view) {
   const auto [pool, settings] = get_running_configuration(view.pool, reply);
   const proto::RedundancyStatus& redundancy = reply.redundancy();
   const size_t owner_index = view.record.current_owner() == view.get_controller_name(0) ? 0 : 1;
+  const proto::PoolSpace& space = reply.space();
   const std::string offline_reason = view.get_offline_reason();
   const std::string takeover_obstacle = view.get_takeover_obstacle();
   const uint64_t journal_size_bytes = reply.journal_size_bytes() != 0
@@ -113,7 +114,16 @@ Json describe_pool(const PoolView& view) {
            sum_over_controllers(view, &proto::PoolStatus::journal_lost_range_count)},
           {"used_bytes", reply.used_bytes()},
           {"capacity_bytes", pool.capacity_bytes},
-          {"nearly_full", reply.used_bytes() > pool.capacity_bytes * kNearlyFullPercent / 100},
+          {"reserved_bytes", space.reserved_bytes()},
+          {"provisioned_bytes",
+           std::min(reply.provisioned_sector_count(), UINT64_MAX / kSectorSize) * kSectorSize},
+          {"snapshot_bytes", space.snapshot_bytes()},
+          {"nearly_full", reply.used_bytes() + space.reserved_bytes() >
+                              pool.capacity_bytes * kNearlyFullPercent / 100},
+          {"full", space.is_full()},
+          {"days_until_full", space.has_days_until_full() ? Json(space.days_until_full()) : Json()},
+          {"yielding_volumes", Json(std::vector<std::string>(reply.yielding_volume_names().begin(),
+                                                             reply.yielding_volume_names().end()))},
           {"degraded_bytes", reply.degraded_bytes()},
           {"unprotected_bytes", redundancy.unprotected_bytes()},
           {"lacks_parity_reserve", redundancy.lacks_parity_reserve()},

@@ -43,7 +43,9 @@ interface Pool {
   journal_size_bytes: number;
   used_bytes: number;
   capacity_bytes: number;
+  reserved_bytes: number;
   nearly_full: boolean;
+  full: boolean;
   degraded_bytes: number;
   unprotected_bytes: number;
   failed_disk_count: number;

@@ -20,6 +20,8 @@ Json describe_snapshot(const LocatedVolume& snapshot) {
           {"uuid", format_volume_uuid(snapshot.info.identity())},
           {"created", absl::FormatTime("%FT%TZ", creation_time, absl::UTCTimeZone())},
           {"size_bytes", snapshot.info.size_bytes()},
+          {"exclusive_bytes",
+           snapshot.info.has_exclusive_bytes() ? Json(snapshot.info.exclusive_bytes()) : Json()},
           {"pool", snapshot.pool.get_pool().name}};
 }
 

@@ -12,6 +12,7 @@ struct Placement {
   std::string controller_name;
   std::string beside_name;  // Of a volume or snapshot in the pool.
   uint64_t size_bytes = 0;
+  bool is_reserved = false;
 };
 
 Json describe_volume(const LocatedVolume& volume) {
@@ -34,6 +35,7 @@ Json describe_volume(const LocatedVolume& volume) {
           {"uuid", format_volume_uuid(volume.info.identity())},
           {"size_bytes", volume.info.size_bytes()},
           {"used_bytes", volume.info.used_bytes()},
+          {"reserved", limits.is_reserved()},
           {"pool", volume.pool.get_pool().name},
           {"home_owner", get_home_owner(volume.pool)},
           {"hosts", hosts},
@@ -95,7 +97,10 @@ Result<PoolLocator> choose_pool(Manager& manager, const Placement& placement, Du
                       "or another name, or delete the snapshot",
                       snapshots->contents.volumes(0).name(), snapshots->pool.get_pool().name);
   }
-  return manager.placer.choose_pool(*candidates, placement.size_bytes);
+  return manager.placer.choose_pool(placement.is_reserved ? manager.placer.select_pools_with_space(
+                                                                *candidates, placement.size_bytes)
+                                                          : *candidates,
+                                    placement.size_bytes);
 }
 
 Result<ApiResponse> add_volume(Manager& manager, const ApiRequest& request, const std::string& name,
@@ -114,7 +119,8 @@ Result<ApiResponse> create_volume(Manager& manager, const ApiRequest& request) {
   const std::string name = body.read_string("name");
   const Placement placement{.controller_name = body.read_string("controller"),
                             .beside_name = body.read_string("beside"),
-                            .size_bytes = body.read_count("size_bytes").value_or(0)};
+                            .size_bytes = body.read_count("size_bytes").value_or(0),
+                            .is_reserved = body.read_boolean("reserved").value_or(false)};
   const bool is_shared = body.read_boolean("shared").value_or(false);
   Status status = body.check_keys({"name", "size_bytes"});
   if (status) status = validate_volume_size(placement.size_bytes);
@@ -123,6 +129,7 @@ Result<ApiResponse> create_volume(Manager& manager, const ApiRequest& request) {
   command.mutable_create_volume()->set_name(name);
   command.mutable_create_volume()->set_size_bytes(placement.size_bytes);
   command.mutable_create_volume()->set_is_shared(is_shared);
+  command.mutable_create_volume()->set_is_reserved(placement.is_reserved);
   return add_volume(manager, request, name, placement, command);
 }
 
@@ -157,6 +164,18 @@ Result<ApiResponse> set_volume_limits(Manager& manager, const ApiRequest& reques
   if (const auto value = body.read_count("bytes_per_second")) limits.set_bytes_per_second(*value);
   if (const auto value = body.read_count("weight")) limits.set_weight(*value);
   if (const Status status = body.check_keys(); !status) return forward_error(status);
+  return change_volume(manager, request, change);
+}
+
+Result<ApiResponse> set_volume_reserved(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  Change change{.name = request.parameters.at("name")};
+  auto& operation = *change.command.mutable_set_volume_limits();
+  operation.set_name(change.name);
+  operation.mutable_limits()->set_is_reserved(body.read_boolean("reserved").value_or(false));
+  Status status = body.check_keys({"reserved"});
+  if (status) status = validate_volume_name(change.name);
+  if (!status) return forward_error(status);
   return change_volume(manager, request, change);
 }
 
@@ -220,6 +239,7 @@ std::vector<Route> list_volume_routes() {
           {"GET", "/v1/volumes/{name}/location", Role::kHost, locate_volume},
           {"PUT", "/v1/volumes/{name}/size", Role::kAdministrator, resize_volume},
           {"PATCH", "/v1/volumes/{name}/limits", Role::kAdministrator, set_volume_limits},
+          {"PUT", "/v1/volumes/{name}/reserved", Role::kAdministrator, set_volume_reserved},
           {"POST", "/v1/volumes/{name}/clones", Role::kAdministrator, clone_volume}};
 }
 

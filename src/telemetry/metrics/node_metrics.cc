@@ -101,6 +101,18 @@ void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
   metrics.add_gauge("pool_used_bytes", "Stored data, as of the last checkpoint.",
                     status.used_bytes());
   metrics.add_gauge("pool_capacity_bytes", "Usable capacity.", pool.get_pool().capacity_bytes);
+  const proto::PoolSpace& space = status.space();
+  metrics.add_gauge("pool_reserved_bytes", "Unused space of reserved volumes and incoming moves.",
+                    space.reserved_bytes());
+  metrics.add_gauge("pool_provisioned_bytes", "Total size of the volumes.",
+                    static_cast<double>(status.provisioned_sector_count()) * kSectorSize);
+  metrics.add_gauge("pool_snapshot_bytes", "Space that only one snapshot holds.",
+                    space.snapshot_bytes());
+  metrics.add_gauge("pool_full", "1 if writes that need additional space are refused.",
+                    space.is_full());
+  metrics.add_gauge("pool_yielding_limits",
+                    "Volumes whose limit has yielded within the last minute.",
+                    status.yielding_volume_names_size());
   metrics.add_gauge("pool_degraded_bytes", "Data with less than its full redundancy.",
                     status.degraded_bytes());
   metrics.add_gauge("pool_sessions", "Open host sessions.", status.session_count());

@@ -38,10 +38,12 @@ const RULES = [
     controller.watchdog === "down" && `a crash of ${controller.name} would be detected late`)],
   ["warning", "High load", (pair) => [!pair.can_carry_takeover &&
     `a takeover would load one controller to ${formatPercent(pair.survivor_load)}`]],
+  ["warning", "Full", ({ pools }) => pools.map((pool) => pool.full &&
+    `${pool.name} refuses writes that need additional space`)],
   ["warning", "Reduced redundancy", ({ pools }) => pools.map((pool) =>
     pool.degraded_bytes > 0 && `${pool.name} has ${formatSize(pool.degraded_bytes)} to rebuild`)],
   ["warning", "Nearly full", ({ pools }) => pools.map((pool) => pool.nearly_full &&
-    `${pool.name} is ${formatPercent(pool.used_bytes / pool.capacity_bytes)} full`)],
+    `${pool.name} is ${formatPercent((pool.used_bytes + pool.reserved_bytes) / pool.capacity_bytes)} full`)],
   ["warning", "Taken over", ({ pools }) => pools.map((pool) =>
     pool.state === "online" && pool.current_owner !== pool.home_owner &&
     `${pool.current_owner} serves for ${pool.home_owner} until giveback`)],
