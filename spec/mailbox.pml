@@ -40,7 +40,8 @@ inline end_epoch() {
   self.adopted_order = 0;
   self.partner_head = 0;
   self.newest_chain = 0;
-  self.read_records = 0;
+  self.found_lsns = 0;
+  self.commit_state = UNBLOCKED;
   if
   :: !self.is_indexed -> self.tail = 0; self.head = 0; self.committed = 0
   :: else

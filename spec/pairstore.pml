@@ -5,6 +5,12 @@
 #define CHECK_SERVICE
 #endif
 
+#if defined(SKIP_DISK_LOG_WAIT) || defined(SKIP_EARLIER_LOG_PARTS) || defined(CHECK_SYNC)
+#define INITIAL_SYNC true
+#else
+#define INITIAL_SYNC false
+#endif
+
 #include "state.pml"
 #include "properties.pml"
 #include "mailbox.pml"
@@ -62,6 +68,7 @@ inline lose_power(first_lost_lsn) {
   for (k : first_lost_lsn .. MAX_LSN) { self.journal.slots[k - 1] = 0 }
   last_journal_id++;
   self.journal_id = last_journal_id;
+  self.retained_journal_id = NO_JOURNAL;
   has_lost_journal[c] = true;
   crash_controller()
 }
@@ -90,6 +97,10 @@ end:
   :: STEP(self.connection == ACCEPTED && self.mirrored_lsn < get_lsn(self.head), mirror_record())
   :: STEP(self.role == SERVING && self.committed != self.head && is_mirror_satisfied &&
           is_log_satisfied, commit_record())
+  :: STEP(self.commit_state == AWAITING_LOG && has_logged_inherited_records,
+          record_logged_inheritance())
+  :: STEP(self.commit_state == AWAITING_RECORD && self.is_record_durable,
+          self.commit_state = UNBLOCKED)
   :: STEP(self.has_stale_read && is_ownership_confirmed, check_read_reply())
   :: STEP(self.role == SERVING && self.is_record_durable && self.tail != self.record.checkpoint &&
           (self.connection == CLOSED || self.mirrored_lsn >= get_lsn(self.record.checkpoint)),
@@ -102,9 +113,9 @@ end:
           connect_mirror(CATCHING_UP, self.tail))
   :: STEP(self.connection == ACCEPTED && !self.is_mirror_required &&
           self.mirrored_lsn >= get_lsn(self.committed), self.is_mirror_required = true)
-  :: STEP(self.mirror_phase == CATCHING_UP && self.is_mirror_required &&
+  :: STEP(self.mirror_phase == CATCHING_UP && self.is_mirror_required && may_write_in_sync &&
           self.mirrored_lsn >= get_lsn(self.record.committed), write_in_sync())
-  :: STEP(self.mirror_phase == WRITING_IN_SYNC && self.is_record_durable, stop_disk_log())
+  :: STEP(self.mirror_phase == WRITING_IN_SYNC && self.is_record_durable, finish_resync())
 
   // Hosts. A read that arrives while the controller has every acknowledged record cannot be stale.
   :: OPTIONAL_STEP(self.role == SERVING && write_count < MAX_WRITES, write_count++; append_record())
@@ -120,6 +131,9 @@ end:
   :: OPTIONAL_STEP(self.mirror_phase == MIRRORED && self.committed == self.head &&
                    self.epoch <= MAX_HANDOVER_EPOCH, end_epoch())
   :: OPTIONAL_STEP(self.role == DOWN, self.role = STANDBY)
+#ifdef CHECK_SYNC_CHANGE
+  :: OPTIONAL_STEP(self.role == DOWN, self.has_sync = !self.has_sync)
+#endif
 
   :: FAULT(self.role != DOWN, crash_controller())
   :: FAULT(self.role != DOWN, lose_power(1))
@@ -171,6 +185,8 @@ end:
 inline create_pool() {
   for (k : 0 .. 1) {
     controllers[k].journal_id = k;
+    controllers[k].retained_journal_id = NO_JOURNAL;
+    controllers[k].has_sync = INITIAL_SYNC;
     controllers[k].epoch = 1;
     controllers[k].is_indexed = true;
     controllers[k].tail = 1;
@@ -189,6 +205,8 @@ inline create_pool() {
   controllers[0].is_mirror_required = true;
   controllers[0].mirrored_lsn = 1;
   controllers[0].is_record_durable = true;
+  controllers[0].is_logging = INITIAL_SYNC;
+  controllers[0].record.is_log_complete = INITIAL_SYNC;
   controllers[0].record.epoch = 1;
   controllers[0].record.version = 1;
   controllers[0].record.mirror_state = IN_SYNC;

@@ -41,12 +41,10 @@ inline check_read_reply() {
   CHECK(no_stale_read, !self.has_stale_read)
 }
 
-// A controller with an intact journal finds no gap, unless a resync has changed the journal's ID
-// since a fallback named it.
+// A controller finds no gap if its journal is intact, or if the disk log is complete.
 inline check_gap() {
-  CHECK(no_false_gap, has_lost_journal[c] || self.epoch < latest_epoch ||
-                      (self.record.fallback_committed != 0 && !has_fallback_journal &&
-                       !is_prefix(self.record.committed, acknowledged)))
+  CHECK(no_false_gap,
+        (has_lost_journal[c] && !self.record.is_log_complete) || self.epoch < latest_epoch)
 }
 
 // Retries preempt at most two takeovers before a controller starts to serve.

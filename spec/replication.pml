@@ -2,8 +2,9 @@
 // src/ha/mirror/disk_log_writer.cc.
 
 #define get_log_start(record) get_max(record.disk_log_start, record.checkpoint)
-#define next_log_slot \
-  get_max(session.logged_lsn, get_lsn(self.record.disk_log_start | self.tail))
+#define must_complete_log (self.has_sync && !self.record.is_log_complete)
+#define next_log_slot get_max(session.logged_lsn, \
+  get_lsn((must_complete_log -> 0 : self.record.disk_log_start) | self.tail))
 
 inline write_log_record() {
   check_shelf_write();
@@ -18,7 +19,26 @@ inline write_log_record() {
 #else
 #define is_mirror_satisfied (!self.is_mirror_required || self.mirrored_lsn >= next_commit_lsn)
 #endif
-#define is_log_satisfied (!self.is_logging || has_majority(logged_lsn >= next_commit_lsn))
+#ifdef SKIP_DISK_LOG_WAIT
+#define is_log_required (self.is_logging && self.mirror_phase != MIRRORED)
+#else
+#define is_log_required self.is_logging
+#endif
+#define is_log_satisfied (self.commit_state == UNBLOCKED && \
+  (!is_log_required || has_majority(logged_lsn >= next_commit_lsn)))
+
+#define has_logged_inherited_records \
+  (get_lsn(self.committed) >= get_lsn(self.record.committed) || \
+   has_majority(logged_lsn >= get_lsn(self.record.committed)))
+#define may_write_in_sync \
+  (!self.has_sync || (self.commit_state == UNBLOCKED && has_logged_inherited_records))
+
+inline record_logged_inheritance() {
+  self.commit_state = AWAITING_RECORD;
+  clear_fallback();
+  self.record.is_log_complete = self.has_sync;
+  update_record()
+}
 
 inline commit_record() {
   self.committed = self.journal.slots[next_commit_lsn - 1];
@@ -55,7 +75,10 @@ inline write_stale() {
   self.connection = CLOSED;
   self.mirror_phase = WRITING_STALE;
   if
-  :: !self.is_logging -> self.is_logging = true; self.record.disk_log_start = self.committed
+  :: !self.is_logging ->
+     self.is_logging = true;
+     self.record.disk_log_start = self.committed;
+     self.record.earlier_log_starts = 0
   :: else
   fi;
 #ifndef SKIP_STALE_MAILBOX_WRITE
@@ -94,6 +117,12 @@ inline accept_or_refuse_mirror() {
      if
      :: partner.mirror_phase == CATCHING_UP && newest_reply.mirror_state == RESYNCING ->
         partner.connection = ACCEPTED;
+#ifndef SKIP_RETAINED_JOURNAL_ID
+        self.retained_journal_id =
+          (names_journal(newest_reply, self.journal_id) -> self.journal_id
+           : (names_journal(newest_reply, self.retained_journal_id) -> self.retained_journal_id
+                                                                    : NO_JOURNAL));
+#endif
         self.journal_id = partner.record.partner_journal_id;
         self.is_indexed = true;
         self.tail = partner.tail;
@@ -121,11 +150,20 @@ inline mirror_record() {
 inline write_in_sync() {
   self.mirror_phase = WRITING_IN_SYNC;
   self.record.mirror_state = IN_SYNC;
+  clear_fallback();
   update_record()
 }
 
-inline stop_disk_log() {
+inline finish_resync() {
   self.mirror_phase = MIRRORED;
+  self.commit_state = UNBLOCKED;
+  if
+  :: !self.has_sync -> stop_disk_log()
+  :: else
+  fi
+}
+
+inline stop_disk_log() {
   self.is_logging = false;
   for (k : 0 .. 2) { shelves[k].sessions[c].logged_lsn = 0 }
 }

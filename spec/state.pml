@@ -34,11 +34,16 @@ typedef Record {
   unsigned owner_journal_id : 4;
   unsigned partner_journal_id : 4;
   unsigned fallback_journal_id : 4;
+  unsigned second_fallback_journal_id : 4;
+  bit blocks_commits;
+  bit is_log_complete;
+  unsigned earlier_log_starts : 4;  // Bit i is set if an earlier part starts after LSN i.
   Position disk_log_start;
   Position committed;
   Position checkpoint;
   Position fallback_committed  // 0 if the record has no fallback.
 }
+#define NO_JOURNAL 14
 #define ANY_JOURNAL 15
 #define get_order(record) (record.epoch * 32 + record.version)
 
@@ -70,6 +75,10 @@ mtype:Role = { DOWN, STANDBY, RESERVING, READING_LOG, CLAIMING, SERVING }
 mtype:MirrorPhase = { UNMIRRORED, WRITING_RESYNCING, CATCHING_UP, WRITING_IN_SYNC, MIRRORED,
                       WRITING_STALE }
 
+#define UNBLOCKED 0
+#define AWAITING_LOG 1
+#define AWAITING_RECORD 2
+
 #define CLOSED 0
 #define OFFERED 1
 #define ACCEPTED 2
@@ -78,6 +87,8 @@ typedef Controller {
   // These survive a crash.
   Ring journal;
   unsigned journal_id : 4;
+  unsigned retained_journal_id : 4;
+  bit has_sync;  // The setting journal.sync.
 
   // These survive the end of an epoch.
   unsigned epoch : 3;  // The highest that this process has seen.
@@ -96,6 +107,7 @@ typedef Controller {
   bit is_logging;
   bit is_mirror_required;
   bit has_stale_read;
+  unsigned commit_state : 2;
   unsigned observed_epoch : 3;
   unsigned connection : 2;  // The mirror connection from this controller.
   unsigned mirrored_lsn : 3;
@@ -103,7 +115,7 @@ typedef Controller {
   byte adopted_order;     // 0 once a record of this epoch has a majority.
   Position partner_head;  // From the heartbeat of a partner that can remain the mirror, or 0.
   Position newest_chain;  // Among the journal and the log disks read so far.
-  Position read_records   // The union of those log disks' chains.
+  byte found_lsns         // Bit i is set if one of those has the earlier part with LSN i + 1.
 }
 
 Shelf shelves[3];
@@ -113,6 +125,7 @@ byte last_journal_id;
 // Scratch variables, never live between steps.
 hidden byte k;  // Loop index.
 hidden short chain;
+hidden byte part_lsns, is_part_intact;
 hidden Record empty_record;
 
 // In every step, c is the index of the acting controller and s that of the shelf.
@@ -124,9 +137,13 @@ hidden Record empty_record;
   (shelves[1].sessions[c].condition) + (shelves[2].sessions[c].condition))
 #define has_majority(condition) (count_sessions(condition) >= 2)
 #define journal_contains(p) (is_prefix(self.tail, p) && is_prefix(p, self.head))
+#define names_journal(record, id) \
+  (record.fallback_committed != 0 && \
+   (record.fallback_journal_id == id || record.second_fallback_journal_id == id))
 #define has_fallback_journal \
   (self.record.fallback_journal_id == ANY_JOURNAL || \
-   self.record.fallback_journal_id == self.journal_id)
+   names_journal(self.record, self.journal_id) || \
+   names_journal(self.record, self.retained_journal_id))
 
 inline copy_record(destination, source) {
   destination.epoch = source.epoch;
@@ -139,12 +156,18 @@ inline copy_record(destination, source) {
   destination.committed = source.committed;
   destination.checkpoint = source.checkpoint;
   destination.fallback_committed = source.fallback_committed;
-  destination.fallback_journal_id = source.fallback_journal_id
+  destination.fallback_journal_id = source.fallback_journal_id;
+  destination.second_fallback_journal_id = source.second_fallback_journal_id;
+  destination.blocks_commits = source.blocks_commits;
+  destination.is_log_complete = source.is_log_complete;
+  destination.earlier_log_starts = source.earlier_log_starts
 }
 
 inline clear_fallback() {
   self.record.fallback_committed = 0;
-  self.record.fallback_journal_id = 0
+  self.record.fallback_journal_id = 0;
+  self.record.second_fallback_journal_id = 0;
+  self.record.blocks_commits = false
 }
 
 // Advances position over the records of ring that chain to it.

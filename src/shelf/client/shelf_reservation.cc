@@ -83,6 +83,12 @@ void ShelfReservation::handle_reserve_reply(size_t shelf_index, const Result<Byt
   if (!reply) {
     get_client(shelf_index).record_refusal(reply.error());
     fail_shelf(shelf_index, reply.error());
+    // A shelf with a stalled disk refuses with kUnavailable, and only a new connection reserves
+    // again.
+    ShelfClient& client = get_client(shelf_index);
+    if (reply.error().code == ErrorCode::kUnavailable && client.is_connected()) {
+      client.disconnect(reply.error());
+    }
     return;
   }
   auto state = parse_message<proto::ShelfState>(*reply);

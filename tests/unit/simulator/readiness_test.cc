@@ -1,4 +1,6 @@
 // Scenarios in which a takeover would not help: the partner lacks data, or would hang too.
+#include "protocol/endpoints.h"
+#include "shelf/server/shelf_connections.h"
 #include "simulation/simulator/stored_records.h"
 #include "unit/simulator/scenario.h"
 
@@ -109,6 +111,49 @@ TEST(MutationTest, AFailedTakeoverKeepsThePoolOfflineWithoutTheOwnershipRestore)
     EXPECT_EQ(can_former_owner_serve_again(scenario), mutation == kNoMutation);
     expect_recovery(scenario);
   }
+}
+
+// Answers as a shelf does at the end of a stall of its mailbox disk, and keeps the connection open.
+class StalledShelf final : public ShelfConnections::Handler {
+ public:
+  StalledShelf(Runtime& runtime, const Endpoint& endpoint)
+      : listener_(listen_for_connections(
+                      runtime, runtime, endpoint,
+                      std::bind_front(&ShelfConnections::add_connection, &connections_))
+                      .value()) {
+    connections_.start_reading();
+  }
+
+  [[nodiscard]] size_t get_reserve_count() const { return reserve_count_; }
+
+ private:
+  void handle_request(const ReceivedShelfRequest& request, ByteSpan /*payload*/) override {
+    Result<ByteSpan> reply;
+    if (request.opcode == ShelfOpcode::kReserve) ++reserve_count_;
+    if (request.opcode != ShelfOpcode::kKeepalive) {
+      reply = make_error(ErrorCode::kUnavailable, "the mailbox disk has completed no I/O");
+    }
+    connections_.send_reply(request, /*reserved_epoch=*/0, reply);
+  }
+  void handle_disconnect(uint64_t /*connection_id*/) override {}
+
+  ShelfConnections connections_{*this};
+  std::unique_ptr<Listener> listener_;
+  size_t reserve_count_ = 0;
+};
+
+TEST(ReadinessTest, TheOwnerRepeatsAReservationThatAStalledShelfHasRefused) {
+  Scenario scenario(0, kNoMutation);
+  SimulatedShelf& shelf = scenario.cluster.get_shelf(0);
+  shelf.kill();
+  const StalledShelf& stalled_shelf =
+      shelf.get_process().adopt_object(std::make_unique<StalledShelf>(
+          shelf.get_process(), get_shelf_endpoint(scenario.cluster.get_pool(), 0)));
+  scenario.world.run_for(1s);
+  EXPECT_GT(stalled_shelf.get_reserve_count(), 2);
+  shelf.kill();
+  shelf.start();
+  expect_recovery(scenario);
 }
 
 TEST(ReadinessTest, StatusNamesMissingLogDisks) {
