@@ -8,7 +8,6 @@
 namespace pairstore {
 namespace {
 
-constexpr SlotPair::Magic kLabelMagic{'P', 'S', 'T', 'L', 'A', 'B', 'E', 'L'};
 // A disk is empty if this many leading bytes are zero. It covers the whole mailbox disk.
 constexpr uint64_t kEmptyCheckSize = 256 * kKiB;
 

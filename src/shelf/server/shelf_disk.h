@@ -8,6 +8,7 @@
 
 namespace pairstore {
 
+inline constexpr SlotPair::Magic kLabelMagic{'P', 'S', 'T', 'L', 'A', 'B', 'E', 'L'};
 inline constexpr uint64_t kDiskLabelSize = 2 * kBlockSize;
 
 // What the cluster file says about one disk.

@@ -19,8 +19,15 @@ proto::PoolStatus SimulatedController::get_status() const {
 void SimulatedController::start() {
   if (is_running() || !machine_.is_powered_on()) return;
   options_.incarnation = process_.generate_random() | 1U;
+  PoolNodeOptions options = options_;
+  if (const auto [first, second] = exchanged_shelves_; first != second) {
+    reordered_config_ = *options.pool.cluster;
+    auto& shelves = reordered_config_.pairs[options.pool.pair_index].shelves;
+    std::swap(shelves[first], shelves[second]);
+    options.pool.cluster = &reordered_config_;
+  }
   node_ = &process_.adopt_object(
-      start_pool_node(process_, process_.get_link_network(), options_).value());
+      start_pool_node(process_, process_.get_link_network(), options).value());
   process_.adopt_object(std::make_unique<PeriodicTimer>(
       process_, get_progress_interval(options_.pool.get_settings()), [this] {
         if (false_observation_ != FalseObservation::kHung) ++progress_counter_;

@@ -34,6 +34,11 @@ class SimulatedController final : private ControllerMonitor {
   // Also starts both processes.
   void power_on();
   void set_false_observation(FalseObservation observation) { false_observation_ = observation; }
+  // From its next start, the controller's cluster file lists these two shelves in each other's
+  // position. Equal indexes restore the file.
+  void set_exchanged_shelves(size_t first_index, size_t second_index) {
+    exchanged_shelves_ = {first_index, second_index};
+  }
 
  private:
   ControllerObservation observe_controller() override;
@@ -41,6 +46,8 @@ class SimulatedController final : private ControllerMonitor {
 
   World& world_;
   PoolNodeOptions options_;
+  std::pair<size_t, size_t> exchanged_shelves_;
+  ClusterConfig reordered_config_;
   Machine& machine_;
   Process& process_;
   Process& watchdog_process_;

@@ -27,6 +27,8 @@ class SimulatedFile {
   ~SimulatedFile();
 
   [[nodiscard]] uint64_t get_size() const { return contents_.size; }
+  // Durable at once. Requires that the file is not mapped.
+  void extend(uint64_t size) { contents_.size = std::max(contents_.size, size); }
   FileSnapshot take_snapshot();
 
   // These three take any alignment, and their changes are durable at once.

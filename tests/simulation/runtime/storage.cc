@@ -40,6 +40,11 @@ class Storage::OpenFile final : public DiskFile {
                      .on_complete = adapt_status_callback(std::move(on_complete))});
   }
 
+  Status extend(uint64_t size_bytes, DiskAllocation /*allocation*/) override {
+    file_->extend(size_bytes);
+    return {};
+  }
+
   [[nodiscard]] bool belongs_to(const EventLoop& loop) const { return &loop == &loop_; }
   [[nodiscard]] bool refers_to(const SimulatedFile& file) const { return &file == file_.get(); }
 
@@ -238,6 +243,11 @@ void Storage::restore_snapshot(const StorageSnapshot& snapshot) {
 
 Result<std::unique_ptr<DiskFile>> Storage::open_disk_file(EventLoop& loop, const std::string& path,
                                                           uint64_t size_if_created) {
+  if (const auto substitute = substitutes_.find(path); substitute != substitutes_.end()) {
+    const std::string substitute_path = path + std::string(kSubstituteSuffix);
+    restore_file(substitute_path, substitute->second);
+    return std::make_unique<OpenFile>(*this, loop, substitute_path);
+  }
   if (!files_.contains(path)) restore_file(path, {.size = size_if_created});
   for (const OpenFile* file : open_files_) {
     if (file->refers_to(get_file(path)) && !file->belongs_to(loop)) {

@@ -56,6 +56,14 @@ class Storage {
   void restore_file(const std::string& path, const FileSnapshot& snapshot);
   void restore_snapshot(const StorageSnapshot& snapshot);
 
+  // Until clear_substitutes(), opening path as a disk opens a copy of contents, whose path ends
+  // with kSubstituteSuffix. Everything else still accesses the original file.
+  static constexpr std::string_view kSubstituteSuffix = ".substitute";
+  void set_substitute(const std::string& path, FileSnapshot contents) {
+    substitutes_[path] = std::move(contents);
+  }
+  void clear_substitutes() { substitutes_.clear(); }
+
  private:
   friend class Machine;
   friend class Process;
@@ -76,6 +84,7 @@ class Storage {
   uint64_t next_write_tag_ = 0;
   uint64_t observed_write_tag_ = 0;
   std::map<std::string, std::shared_ptr<SimulatedFile>> files_;
+  StorageSnapshot substitutes_;
   std::vector<OpenFile*> open_files_;
 };
 

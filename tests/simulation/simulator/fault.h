@@ -76,6 +76,7 @@ struct FaultType {
 std::vector<FaultType> list_process_faults();
 std::vector<FaultType> list_network_faults();
 std::vector<FaultType> list_storage_faults();
+std::vector<FaultType> list_identity_faults();
 std::vector<FaultType> list_journal_faults();
 
 // Does nothing if the controller has no journal file.

@@ -17,7 +17,7 @@ constexpr Duration kLongFaultDuration = 19s;
 std::vector<FaultType> draw_fault_types(Random& random, FaultMode mode) {
   std::vector<FaultType> all_types;
   for (const auto& types : {list_process_faults(), list_network_faults(), list_storage_faults(),
-                            list_journal_faults()}) {
+                            list_identity_faults(), list_journal_faults()}) {
     std::ranges::copy_if(types, std::back_inserter(all_types), [&](const FaultType& type) {
       return mode != FaultMode::kSingle || type.scope == FaultType::Scope::kSingle;
     });

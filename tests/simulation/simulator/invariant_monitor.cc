@@ -49,6 +49,9 @@ void InvariantMonitor::check_committed_request(const CommittedRequest& request) 
 }
 
 void InvariantMonitor::check_disk_write(const Storage& storage, const std::string& path) {
+  if (path.ends_with(Storage::kSubstituteSuffix)) {
+    context_.report_violation("identity: a write changed {}, which is not the shelf's disk", path);
+  }
   const Epoch epoch = storage.get_observed_write_tag();
   if (epoch != 0 && epoch < granted_epochs_[&storage]) {
     context_.report_violation("fencing: a write of epoch {} changed {} after epoch {} was granted",

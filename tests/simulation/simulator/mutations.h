@@ -8,12 +8,15 @@ namespace pairstore::simulation {
 
 // The arguments of is_mutation_enabled() in src/. docs/simulator.md describes each.
 inline constexpr auto kMutations = std::to_array<Mutation>({
+    "data-disk-generation",
     "disk-log-wait",
+    "disk-pool-check",
     "duplicate-table",
     "hang-backoff",
     "journal-acknowledged-position",
     "journal-scrub",
     "journal-verification",
+    "log-disk-generation",
     "mailbox-write-back",
     "mirror-wait",
     "move-destination-checkpoint",
@@ -27,6 +30,8 @@ inline constexpr auto kMutations = std::to_array<Mutation>({
     "required-shelves",
     "retained-journal-id",
     "shelf-epoch-check",
+    "shelf-index-check",
+    "shelf-pool-check",
     "stale-mailbox-write",
 });
 

@@ -1,0 +1,120 @@
+// Foreign, exchanged and rolled-back disks.
+#include "simulation/simulator/disk_images.h"
+#include "unit/simulator/scenario.h"
+
+namespace pairstore::simulation {
+namespace {
+
+void insert_foreign_files(Scenario& scenario, std::string_view path_substring, LabelFormat format) {
+  SimulatedShelf& shelf = scenario.cluster.get_shelf(0);
+  restart_with_substitutes(shelf, make_foreign_images(copy_disk_files(shelf, path_substring),
+                                                      format, /*installation_index=*/0));
+  scenario.run_burst(2s);
+  scenario.owner.kill();
+  scenario.run_burst(2s);
+  restart_with_substitutes(shelf, {});
+}
+
+TEST(MutationTest, AForeignShelfIsWrittenWithoutThePoolCheck) {
+  expect_violation_only_with("shelf-pool-check", "^identity", [](Scenario& scenario) {
+    insert_foreign_files(scenario, "", LabelFormat::kCurrent);
+  });
+  expect_violation_only_with("shelf-pool-check", "^identity", [](Scenario& scenario) {
+    insert_foreign_files(scenario, "", LabelFormat::kWithoutUuids);
+  });
+}
+
+TEST(MutationTest, AForeignDiskIsWrittenWithoutThePoolCheck) {
+  expect_violation_only_with("disk-pool-check", "^identity", [](Scenario& scenario) {
+    insert_foreign_files(scenario, "data0", LabelFormat::kCurrent);
+  });
+  expect_violation_only_with("disk-pool-check", "^identity", [](Scenario& scenario) {
+    insert_foreign_files(scenario, "log", LabelFormat::kWithoutUuids);
+  });
+}
+
+TEST(MutationTest, ExchangedShelvesDamageThePoolWithoutTheIndexCheck) {
+  expect_violation_only_with("shelf-index-check", ".", [](Scenario& scenario) {
+    for (const size_t other_index : {1, 0}) {
+      for (SimulatedController* controller : {&scenario.owner, &scenario.partner}) {
+        controller->kill();
+        controller->set_exchanged_shelves(0, other_index);
+      }
+      scenario.owner.start();
+      scenario.partner.start();
+      scenario.run_burst(3s);
+    }
+  });
+}
+
+// The scenario records no damage, so no scrub precedes the final check of all parity.
+TEST(MutationTest, RolledBackDataDisksStayStaleWithoutTheWriteGeneration) {
+  expect_violation_only_with("data-disk-generation", "^store check", [](Scenario& scenario) {
+    SimulatedShelf& shelf = scenario.cluster.get_shelf(0);
+    const StorageSnapshot images = copy_disk_files(shelf, "data");
+    scenario.run_burst(3s);
+    scenario.simulation.get_workload().stop_hosts();
+    scenario.world.run_for(3s);
+    scenario.owner.kill();
+    scenario.partner.kill();
+    restart_with_old_files(shelf, images);
+  });
+}
+
+// The last writes are on log disks 0 and 1 only, and are newer than the mailbox record. Log disk 0
+// loses them, and the controllers return without their journals while shelf 1 is down.
+std::optional<std::string> find_log_rollback_violation(Mutation mutation) {
+  for (uint64_t seed = 0; seed < kVariantCount; ++seed) {
+    Profile profile = make_profile(seed);
+    profile.cluster.config.settings.journal.sync = true;
+    Scenario scenario(profile, mutation);
+    SimulatedShelf& shelf = scenario.cluster.get_shelf(0);
+    scenario.cut_path_to_shelf(scenario.owner, 2);
+    scenario.world.run_for(3s);
+    const StorageSnapshot images = copy_disk_files(shelf, "log");
+    scenario.run_burst(20ms);
+    scenario.erase_journal(0);
+    scenario.erase_journal(1);
+    scenario.world.run_for(1s);
+    scenario.cluster.get_shelf(1).kill();
+    restart_with_old_files(shelf, images);
+    scenario.network.restore_all_links();
+    scenario.owner.power_on();
+    scenario.world.run_for(3s);
+    scenario.cluster.get_shelf(1).start();
+    if (auto violation = scenario.finish_run().violation) return violation;
+  }
+  return std::nullopt;
+}
+
+TEST(MutationTest, ARolledBackLogDiskLosesWritesWithoutTheWriteGeneration) {
+  EXPECT_EQ(find_log_rollback_violation(kNoMutation), std::nullopt);
+  EXPECT_THAT(find_log_rollback_violation("log-disk-generation").value_or(""),
+              testing::ContainsRegex(kLostWritePattern));
+}
+
+TEST(ScenarioTest, DisksThatAreRolledBackBeyondParityAreLeftUnchanged) {
+  expect_pass_with_probe("stripes.disk_generation_outdated", [](Scenario& scenario) {
+    std::array<StorageSnapshot, 2> old_images;
+    for (size_t index = 0; index < old_images.size(); ++index) {
+      old_images[index] = copy_disk_files(scenario.cluster.get_shelf(index), "data");
+    }
+    scenario.run_burst(3s);
+    scenario.simulation.get_workload().stop_hosts();
+    std::array<StorageSnapshot, 2> current_images;
+    for (size_t index = 0; index < old_images.size(); ++index) {
+      scenario.cluster.get_shelf(index).kill();
+      current_images[index] = copy_disk_files(scenario.cluster.get_shelf(index), "data");
+    }
+    for (const auto& images : {old_images, current_images}) {
+      for (size_t index = 0; index < images.size(); ++index) {
+        restart_with_old_files(scenario.cluster.get_shelf(index), images[index]);
+      }
+      scenario.world.run_for(3s);
+    }
+    EXPECT_EQ(get_test_hooks().probe_counts["stripes.disk_reinstalled"], 0);
+  });
+}
+
+}  // namespace
+}  // namespace pairstore::simulation
