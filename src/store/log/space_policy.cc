@@ -82,6 +82,22 @@ SpacePlan plan_space(const SegmentArray& array, const Occupancy& occupancy,
   return plan;
 }
 
+// Limits garbage collection to victims whose blocks take less space in segments of that width.
+SpacePlan plan_narrow_space(const SegmentArray& array, const Occupancy& occupancy,
+                            const SpaceDemand& demand, SegmentWidth width) {
+  SpacePlan plan = plan_space(array, occupancy, demand, width);
+  const uint64_t narrow_blocks = array.get_new_segment_capacity(width);
+  if (narrow_blocks < array.get_new_segment_capacity(SegmentWidth::kAllDisks)) {
+    plan.max_victim_live_blocks = narrow_blocks * 7 / 8;
+  }
+  return plan;
+}
+
+// A pool gives up parity, rather than stop its hosts' writes, only if its disks lack the reserve.
+SegmentWidth get_max_width(const SegmentArray& array) {
+  return array.has_parity_reserve() ? SegmentWidth::kSingleParity : SegmentWidth::kAllDisks;
+}
+
 }  // namespace
 
 SpacePlan plan_checkpoint_space(const SegmentLog& log, const SpaceDemand& demand) {
@@ -94,21 +110,19 @@ SpacePlan plan_checkpoint_space(const SegmentLog& log, const SpaceDemand& demand
     if (narrow_blocks == wide_blocks) return plan_space(array, occupancy, demand, width);
     if (occupancy.live_segments > max_occupancy * static_cast<double>(occupancy.segment_count))
       continue;
-    SpacePlan plan = plan_space(array, occupancy, demand, width);
+    const SpacePlan plan = plan_narrow_space(array, occupancy, demand, width);
     const uint64_t spare_segments =
         subtract_saturating(array.get_free_segment_count(), plan.min_free_segments + kStreamCount);
     if (spare_segments * narrow_blocks < estimate_checkpoint_blocks(demand.batch_blocks, plan))
       continue;
-    // The blocks of a fuller wide segment would take about as much space in narrow ones.
-    plan.max_victim_live_blocks = narrow_blocks * 7 / 8;
     return plan;
   }
-  return plan_space(array, occupancy, demand, SegmentWidth::kAllDisks);
+  return plan_narrow_space(array, occupancy, demand, get_max_width(array));
 }
 
 SpacePlan plan_reclaim_space(const SegmentLog& log, const SpaceDemand& demand) {
   SpacePlan plan =
-      plan_space(log.get_array(), measure_occupancy(log), demand, SegmentWidth::kAllDisks);
+      plan_space(log.get_array(), measure_occupancy(log), demand, get_max_width(log.get_array()));
   plan.min_free_segments = 0;
   plan.target_free_blocks = INT64_MAX;
   return plan;

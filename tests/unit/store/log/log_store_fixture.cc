@@ -23,8 +23,11 @@ PoolConfig make_pool_config(uint64_t capacity_bytes) {
 }  // namespace
 
 LogStoreFixture::LogStoreFixture(uint64_t seed, TreeShape tree_shape)
+    : LogStoreFixture(make_pool_config(kCapacityBlocks * kBlockSize), seed, tree_shape) {}
+
+LogStoreFixture::LogStoreFixture(const PoolConfig& pool, uint64_t seed, TreeShape tree_shape)
     : random_(seed),
-      bed_(make_pool_config(kCapacityBlocks * kBlockSize), seed),
+      bed_(pool, seed),
       disks_(bed_.get_disks()),
       cluster_(*bed_.make_environment().pool.cluster),
       tree_shape_(tree_shape) {

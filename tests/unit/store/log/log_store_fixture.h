@@ -27,6 +27,7 @@ class LogStoreFixture : public testing::Test {
   static constexpr uint64_t kVolumeBlocks = kMaxVolumeSize / kBlockSize;
 
   explicit LogStoreFixture(uint64_t seed = 1, TreeShape tree_shape = {});
+  LogStoreFixture(const PoolConfig& pool, uint64_t seed, TreeShape tree_shape = {});
 
   static BlockSet list_blocks(BlockRange range, uint64_t stride = 1);
   BlockSet choose_blocks(BlockRange range, size_t count);

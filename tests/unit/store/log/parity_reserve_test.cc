@@ -1,0 +1,63 @@
+#include "config/topology.h"
+#include "protocol/disks.pb.h"
+#include "unit/store/log/log_store_fixture.h"
+
+namespace pairstore {
+namespace {
+
+struct PoolShape {
+  uint64_t capacity_mib;
+  size_t data_disks_per_shelf;
+};
+
+PoolConfig make_reserved_pool(PoolShape shape) {
+  PoolConfig pool{.name = "pool",
+                  .capacity_bytes = shape.capacity_mib * kMiB,
+                  .data_disks_per_shelf = shape.data_disks_per_shelf};
+  pool.data_disk_size_bytes = get_target_data_disk_size(pool, get_columns_per_shelf(pool));
+  return pool;
+}
+
+class ParityReserveTest : public LogStoreFixture, public testing::WithParamInterface<PoolShape> {
+ protected:
+  ParityReserveTest() : LogStoreFixture(make_reserved_pool(GetParam()), /*seed=*/1) {}
+
+  void expect_parity_during_overwrites(BlockRange range) {
+    constexpr size_t kLargeBatchBlocks = 4 * kBatchBlocks;
+    for (uint64_t count = 0; count < range.block_count; count += kLargeBatchBlocks) {
+      overwrite_randomly(range, 1, kLargeBatchBlocks);
+      ASSERT_EQ(store_->get_disk_manager().get_redundancy_status().unprotected_bytes(), 0) << count;
+      if (random_() % 16 == 0) reopen_store();
+    }
+  }
+
+  const BlockRange full_range_{
+      1, 0, (get_allocation_limit(GetParam().capacity_mib * kMiB) / kBlockSize) - kBatchBlocks};
+};
+
+TEST_P(ParityReserveTest, FullPoolKeepsParityWithAShelfDown) {
+  EXPECT_FALSE(store_->get_disk_manager().get_redundancy_status().lacks_parity_reserve());
+  write_blocks(list_blocks(full_range_));
+  expect_parity_during_overwrites(full_range_);
+  disks_.set_shelf_available(1, false);
+  expect_parity_during_overwrites(full_range_);
+  expect_parity_during_overwrites(full_range_);
+  expect_model_contents();
+}
+
+TEST_P(ParityReserveTest, PoolThatFillsWithAShelfDownKeepsParity) {
+  commit_changes({});
+  disks_.set_shelf_available(1, false);
+  write_blocks(list_blocks(full_range_));
+  expect_parity_during_overwrites(full_range_);
+  expect_model_contents();
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, ParityReserveTest,
+                         testing::Values(PoolShape{8, 1}, PoolShape{8, 2}, PoolShape{64, 1},
+                                         PoolShape{64, 2}, PoolShape{64, 3}, PoolShape{64, 4},
+                                         PoolShape{64, 8}, PoolShape{1024, 1}, PoolShape{1024, 2},
+                                         PoolShape{1024, 3}, PoolShape{1024, 4}));
+
+}  // namespace
+}  // namespace pairstore
