@@ -46,7 +46,8 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
               .format_version = kFormatVersion,
               .pool_name_crc = pool_name_crc,
               .region_size = region_size,
-              .journal_id = generate_journal_id(runtime)};
+              .journal_id = generate_journal_id(runtime),
+              .controller_name_crc = controller_name_crc};
   } else if (header.format_version != kFormatVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} has format version {}, but this release reads version {}; run the "
@@ -68,7 +69,7 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
     header.acknowledged = {};
     header.retained_journal_id = 0;
   }
-  header.controller_name_crc = controller_name_crc;
+  region.controller_name_crc_ = controller_name_crc;
   region.journal_id_ = header.journal_id;
   // A crash must not leave the new boot ID beside the distrusted journal ID.
   std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -78,6 +79,16 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
     return forward_error(status);
   }
   return region;
+}
+
+void JournalRegion::set_journal_id(uint64_t journal_id) {
+  get_header().journal_id = journal_id_ = journal_id;
+  get_header().controller_name_crc = controller_name_crc_;
+}
+
+void JournalRegion::record_ownership(const Uuid& pool_uuid) {
+  get_header().pool_uuid = pool_uuid;
+  get_header().controller_name_crc = controller_name_crc_;
 }
 
 void JournalRegion::set_acknowledged_position(const JournalPosition& position) {

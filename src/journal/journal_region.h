@@ -37,7 +37,10 @@ class JournalRegion {
   [[nodiscard]] JournalRing& get_ring() { return ring_; }
   [[nodiscard]] const JournalRing& get_ring() const { return ring_; }
   [[nodiscard]] uint64_t get_journal_id() const { return journal_id_; }
-  void set_journal_id(uint64_t journal_id) { get_header().journal_id = journal_id_ = journal_id; }
+  // A region of release 0.1.0 does not name its controller, and may be the partner's. It gets this
+  // controller's name only from set_journal_id() or record_ownership().
+  void set_journal_id(uint64_t journal_id);
+  void record_ownership(const Uuid& pool_uuid);
   // An earlier ID whose committed records the ring still holds, or 0.
   [[nodiscard]] uint64_t get_retained_journal_id() const {
     return get_header().retained_journal_id;
@@ -89,6 +92,7 @@ class JournalRegion {
   std::unique_ptr<MappedRegion> mapping_;
   JournalRing ring_;
   uint64_t journal_id_ = 0;  // Unlike the header's, this copy is not subject to journal damage.
+  uint32_t controller_name_crc_ = 0;
   std::optional<uint64_t> prefaulted_offset_;
 };
 

@@ -45,9 +45,8 @@ def foreign_directory(creator, stopped, tmp_path):
     """Another installation with the same names and secret, and with higher epochs."""
     with Cluster(tmp_path / "foreign", creator.base_port, creator.binary) as foreign:
         foreign.directory.mkdir()
-        for name in ("secret", "key"):
-            for path in stopped.directory.glob(f"*{name}*"):
-                copy_file(path, foreign.directory / path.name)
+        for name in ("secret", "encryption-key"):
+            copy_file(stopped.directory / name, foreign.directory / name)
         foreign.start(**SIZES)
         fill_volume(foreign, foreign.create_volume("db", size="8M"), CONTENTS[::-1])
         for _ in range(3):
@@ -98,7 +97,7 @@ def test_uuids_outlast_takeovers_restarts_and_a_new_secret(stopped):
     uuids = get_uuids()
     assert "" not in uuids and len(set(uuids)) == len(uuids)
     stopped.stop()
-    next(stopped.directory.glob("*secret*")).write_text("another secret of sufficient length")
+    (stopped.directory / "secret").write_text("another secret of sufficient length")
     stopped.run_dev("up")
     assert get_uuids() == uuids
 
@@ -210,13 +209,11 @@ def test_exchanged_journals_lose_nothing(stopped):
 
 
 def test_foreign_journal_is_not_replayed(stopped, foreign_directory):
-    [path] = insert_files(stopped, foreign_directory, "pair0-a/journal")
+    paths = insert_files(stopped, foreign_directory, "pair0-a/journal")
     start_without_waiting(stopped)
-    stopped.wait_for_pools(state="online", current_owner="pair0-b")
-    wait_for_status_text(stopped, "Takeover is not possible.*another installation")
-    assert has_contents(stopped, "db", CONTENTS)
-    stopped.stop()
-    path.unlink()
+    wait_for_status_text(stopped, f"{POOL} .*journal.*another installation")
+    stopped.wait_for_pools("pair0-b", state="online", current_owner="pair0-b")
+    restore_files(stopped, paths)
     expect_intact_pool(stopped)
 
 

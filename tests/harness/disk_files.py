@@ -7,6 +7,7 @@ from typing import Any, Iterable
 
 from harness.cluster import Cluster
 from harness.gateway import Gateway
+from harness.waiting import wait_until
 
 CHUNK_SIZE = 2**20
 
@@ -55,4 +56,6 @@ def fill_volume(cluster: Cluster, volume: str, contents: bytes) -> None:
     """Write contents to a volume of pair0-a, and wait until a checkpoint has stored them."""
     with Gateway(cluster, [volume]) as gateway:
         write_contents(gateway.connect(volume), contents)
-    cluster.wait_for_pools("pair0-a", journal_used_bytes=0)
+    # With journal.sync, the padding of the last block stays in the journal.
+    wait_until(lambda: cluster.get_pools("pair0-a")[0]["journal_used_bytes"] <= 4096,
+               "the journal of pair0-a is checkpointed")

@@ -239,7 +239,7 @@ void Mailbox::handle_acknowledgement(Broadcast& broadcast, size_t shelf_index, u
                                                   .version = number};
     if (previous == 0 && broadcast.confirmed != 0) {
       // The pool's UUID has a majority, so it can no longer change.
-      journal_.get_pool_uuid() = Uuid::from_bytes(record_.pool_uuid()).value_or(Uuid());
+      journal_.record_ownership(Uuid::from_bytes(record_.pool_uuid()).value_or(Uuid()));
       reservation_.assign_memberships();
     }
     grant_votes_to_repaired_shelves();

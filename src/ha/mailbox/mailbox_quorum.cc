@@ -106,8 +106,13 @@ Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfSt
     quorum.voters[index] = is_new_pool || (held_versions[index].version != 0 && !is_rolled_back);
   }
   if (quorum.voters.count() < kShelfMajority) {
-    return make_error(ErrorCode::kUnavailable, "no shelf majority: {}",
-                      describe_missing_voters(pool, states, identity, quorum.voters));
+    // A journal of release 0.1.0 has no UUID, and shows its origin only by the versions it knows.
+    const bool is_journal_suspect = journal_pool_uuid.is_nil() && identity.is_confirmed &&
+                                    members.all() && quorum.voters.none();
+    return make_error(
+        ErrorCode::kUnavailable, "no shelf majority: {}{}",
+        describe_missing_voters(pool, states, identity, quorum.voters),
+        is_journal_suspect ? "; or this controller's journal is from another installation" : "");
   }
   if (const Status status = check_compatibility(pool, quorum.record); !status) {
     return forward_error(status);

@@ -60,6 +60,9 @@ Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
       for (size_t index = 0; index < kShelfCount; ++index) {
         shelves_[index]->set_identity(make_shelf_identity(record, index));
       }
+      if (journal_pool_uuid_ != nullptr && journal_pool_uuid_->is_nil()) {
+        *journal_pool_uuid_ = identify_pool(round->states, Uuid()).pool_uuid;
+      }
       co_return record;
     }
     if (round->pending_count == 0) co_return forward_error(quorum);
@@ -97,9 +100,6 @@ void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfS
   // What one unconfirmed shelf says could come from another installation.
   const bool is_trusted =
       identity.is_confirmed && !is_foreign_journal(identity, get_journal_pool_uuid());
-  if (is_trusted && journal_pool_uuid_ != nullptr && journal_pool_uuid_->is_nil()) {
-    *journal_pool_uuid_ = identity.pool_uuid;
-  }
   for (size_t index = 0; index < kShelfCount; ++index) {
     if (const Status& status = identity.shelf_statuses[index]; !status) {
       shelves_[index]->record_refusal(status.error());

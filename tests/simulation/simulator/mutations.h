@@ -9,13 +9,16 @@ namespace pairstore::simulation {
 // The arguments of is_mutation_enabled() in src/. docs/simulator.md describes each.
 inline constexpr auto kMutations = std::to_array<Mutation>({
     "data-disk-generation",
+    "data-disk-generation",
     "disk-log-wait",
+    "disk-pool-check",
     "disk-pool-check",
     "duplicate-table",
     "hang-backoff",
     "journal-acknowledged-position",
     "journal-scrub",
     "journal-verification",
+    "log-disk-generation",
     "log-disk-generation",
     "mailbox-write-back",
     "mirror-wait",
@@ -31,6 +34,8 @@ inline constexpr auto kMutations = std::to_array<Mutation>({
     "retained-journal-id",
     "shelf-epoch-check",
     "shelf-index-check",
+    "shelf-index-check",
+    "shelf-pool-check",
     "shelf-pool-check",
     "stale-mailbox-write",
 });
