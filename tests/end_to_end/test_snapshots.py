@@ -60,7 +60,7 @@ def test_snapshot_and_clone_are_independent_through_takeover_and_restart(cluster
         cluster.stop()
         cluster.start()
     cluster.run("snapshot", "delete", "data@first")
-    cluster.run("volume", "delete", "data")
+    cluster.run("volume", "delete", "data", "--force")
     clone.verify_contents()
 
 
@@ -104,9 +104,10 @@ def test_restore_needs_confirmation_and_is_atomic(cluster, start_gateway):
 
     refusal = cluster.run("snapshot", "restore", "both", *BOTH_VOLUMES, expected_status=1)
     assert "--yes" in refusal.stderr
-    cluster.run("snapshot", "restore", "single", *BOTH_VOLUMES, "--yes", expected_status=1)
+    cluster.run("snapshot", "restore", "single", *BOTH_VOLUMES, "--yes", "--force",
+                expected_status=1)
     assert list(map(read_counter, handles)) == [2, 2]
-    cluster.run("snapshot", "restore", "both", *BOTH_VOLUMES, "--yes")
+    cluster.run("snapshot", "restore", "both", *BOTH_VOLUMES, "--yes", "--force")
     cluster.run_dev("kill", "pair0-a")
     assert list(map(read_counter, handles)) == [1, 0]
 
@@ -152,7 +153,7 @@ def test_invalid_commands_change_nothing(cluster):
 def test_deleted_volume_is_recovered_from_its_snapshot(cluster, start_gateway):
     write_counter(start_gateway(cluster.create_volume("data")).connect("data"), 1)
     cluster.run("snapshot", "create", "data@first")
-    assert "data@first" in cluster.run("volume", "delete", "data").stderr
+    assert "data@first" in cluster.run("volume", "delete", "data", "--force").stderr
     in_other_pool = "volume create data --size 1M --controller pair0-b".split()
     assert "data@first" in cluster.run(*in_other_pool, expected_status=1).stderr
     cluster.run("volume", "clone", "data", "--from", "data@first")

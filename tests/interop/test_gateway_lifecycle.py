@@ -20,6 +20,7 @@ NEW_SECTOR = b"n" * 512
 
 def test_sigterm_removes_the_socket(gateway: Gateway, cluster: Cluster) -> None:
     socket_path = gateway.socket_path.with_name("second.sock")
+    cluster.run("volume", "share", VOLUME)
     with Gateway(cluster, [VOLUME], socket_path=socket_path) as second_gateway:
         handle = second_gateway.connect(VOLUME)
         handle.pwrite(NEW_SECTOR, 0)
@@ -33,13 +34,14 @@ def test_bad_arguments_get_clear_errors(gateway: Gateway, cluster: Cluster) -> N
     regular_file = gateway.socket_path.with_name("file")
     regular_file.write_text("contents")
     unused_path = gateway.socket_path.with_name("unused.sock")
+    unclaimed = cluster.create_volume("unclaimed")
     cases: list[tuple[str, Path, str]] = [
         ("missing", unused_path, "volume 'missing' does not exist"),
         ("a/b", unused_path, "'a/b' is invalid"),
         (VOLUME, gateway.socket_path, "already in use"),
-        (VOLUME, regular_file, "not a socket"),
-        (VOLUME, unused_path / "nbd.sock", "No such file or directory"),
-        (VOLUME, unused_path.with_name("x" * 120), "107"),
+        (unclaimed, regular_file, "not a socket"),
+        (unclaimed, unused_path / "nbd.sock", "No such file or directory"),
+        (unclaimed, unused_path.with_name("x" * 120), "107"),
     ]
     for volume, path, expected in cases:
         assert expected in cluster.run("attach", volume, "--socket", path, expected_status=1).stderr
@@ -53,7 +55,7 @@ def test_new_connections_follow_resize_and_delete(gateway: Gateway, cluster: Clu
     handle = gateway.connect(VOLUME)
     cluster.run("volume", "resize", VOLUME, "--size", 2 * VOLUME_SIZE)
     assert gateway.connect(VOLUME).get_size() == 2 * VOLUME_SIZE
-    cluster.run("volume", "delete", VOLUME)
+    cluster.run("volume", "delete", VOLUME, "--force")
     cluster.create_volume(VOLUME)
     with pytest.raises(nbd.Error, match="EIO"):
         handle.pwrite(OLD_SECTOR, 0)

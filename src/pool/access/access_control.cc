@@ -286,6 +286,14 @@ void AccessControl::require_remap() {
   }
 }
 
+void AccessControl::detach_administrator_writers() {
+  for (const auto& [volume_name, volume] : catalog_.get_volumes()) {
+    for (const std::string& name : claims_.list_writers(volume.id())) {
+      if (get_writer_host(name) == kAdministratorHostName) claims_.fence_clients(volume.id(), name);
+    }
+  }
+}
+
 void AccessControl::fence_writers(const std::string& volume_name) {
   if (check_detached(volume_name)) return;
   claims_.assign_claim(catalog_.find_by_name(volume_name)->id(), "");

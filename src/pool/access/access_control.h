@@ -77,6 +77,8 @@ class AccessControl {
   void replace_session(ClientId client_id, ClientId successor_id);
   // Call when the catalog has begun its first lifetime.
   void upgrade_writers();
+  // Call after a data loss. Their clients fail from then on, and must not exclude new attachments.
+  void detach_administrator_writers();
   // Call with upgrade_writers(). The stock hosts that write shared volumes may continue to do so.
   void upgrade_mappings();
   // Sets needs_remap in every mapping.

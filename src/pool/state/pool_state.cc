@@ -153,6 +153,7 @@ Status PoolState::begin_lifetime(const proto::PoolLifetime& lifetime) {
     access_.upgrade_mappings();
   }
   if (lifetime.follows_data_loss()) access_.require_remap();
+  if (!is_first || lifetime.follows_data_loss()) access_.detach_administrator_writers();
   if (lifetime.data_generation() == exports_.get_data_generation()) return {};
   imports_.record_rollback();
   return add_operations(exports_.record_rollback(lifetime.data_generation()));

@@ -155,6 +155,7 @@ Task<Status> AccessHost::restore_shared_volume(PoolClient& first, PoolClient& se
     status = co_await write_sectors(*client, range_, ++last_number_);
     status = expect_refusal(status, ErrorCode::kReservationConflict, "a write after a restore");
   }
+  if (status) record_probe("simulator.writers_fenced");
   co_return status;
 }
 
