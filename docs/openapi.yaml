@@ -208,6 +208,22 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/volumes/{name}/unfence:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+      - $ref: '#/components/parameters/IdempotencyKey'
+    post:
+      summary: Let new processes of a fenced writer attach and write
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Unfence'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/hosts:
     parameters:
       - $ref: '#/components/parameters/RequestTimeout'
@@ -598,7 +614,8 @@ components:
     Volume:
       type: object
       additionalProperties: false
-      required: [name, uuid, size_bytes, used_bytes, reserved, pool, home_owner, hosts, shared, writer, limits]
+      required: [name, uuid, size_bytes, used_bytes, reserved, pool, home_owner, hosts, shared, writer, writers,
+                 fences, limits]
       properties:
         name: {type: string}
         uuid: {type: string, format: uuid, description: 'Never reused, and unchanged by a move'}
@@ -610,6 +627,8 @@ components:
         hosts: {type: array, items: {$ref: '#/components/schemas/Mapping'}}
         shared: {type: boolean}
         writer: {type: string, description: 'The host that has the writer claim, or empty'}
+        writers: {type: array, items: {type: string}, description: 'Every attached writer'}
+        fences: {type: array, items: {type: string}, description: 'The writers that are fenced'}
         limits: {$ref: '#/components/schemas/Limits'}
     VolumeList:
       type: object
@@ -681,7 +700,7 @@ components:
       type: object
       additionalProperties: false
       properties:
-        force: {type: boolean, description: 'Fence a registered host that is writing'}
+        force: {type: boolean, description: 'Fence every attached writer'}
     Restoration:
       type: object
       additionalProperties: false
@@ -715,6 +734,12 @@ components:
       required: [shared]
       properties:
         shared: {type: boolean}
+    Unfence:
+      type: object
+      additionalProperties: false
+      required: [writer]
+      properties:
+        writer: {type: string, description: 'An element of fences, or its host or machine'}
     Writer:
       type: object
       additionalProperties: false

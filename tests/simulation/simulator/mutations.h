@@ -9,16 +9,14 @@ namespace pairstore::simulation {
 // The arguments of is_mutation_enabled() in src/. docs/simulator.md describes each.
 inline constexpr auto kMutations = std::to_array<Mutation>({
     "data-disk-generation",
-    "data-disk-generation",
     "disk-log-wait",
-    "disk-pool-check",
     "disk-pool-check",
     "duplicate-table",
     "hang-backoff",
+    "host-fence",
     "journal-acknowledged-position",
     "journal-scrub",
     "journal-verification",
-    "log-disk-generation",
     "log-disk-generation",
     "mailbox-write-back",
     "mirror-wait",
@@ -32,12 +30,12 @@ inline constexpr auto kMutations = std::to_array<Mutation>({
     "read-ownership-check",
     "required-shelves",
     "retained-journal-id",
+    "shared-writers",
     "shelf-epoch-check",
     "shelf-index-check",
-    "shelf-index-check",
-    "shelf-pool-check",
     "shelf-pool-check",
     "stale-mailbox-write",
+    "writer-origin",
 });
 
 }  // namespace pairstore::simulation
