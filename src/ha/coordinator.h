@@ -44,6 +44,11 @@ class Coordinator {
   Task<Status> test_alert();
   // The result is valid until control returns to the event loop.
   [[nodiscard]] Result<DiskManager*> get_disk_manager() const;
+  // Returns null unless this controller serves the pool.
+  [[nodiscard]] std::shared_ptr<const LossReport> get_loss_report() const {
+    return is_serving() ? ownership_->get_store().get_loss_report() : nullptr;
+  }
+  [[nodiscard]] const VolumeCatalog& get_catalog() const { return replica_.state.get_catalog(); }
 
  private:
   struct OperatorTakeover {

@@ -17,7 +17,8 @@ size_t get_max_block_status_size(const RequestHeader& request) {
 Bytes encode_block_status(const RequestHeader& request, const proto::AllocationMap& map) {
   Bytes descriptors;
   uint64_t offset = request.offset.get();
-  const uint64_t end_offset = offset + get_mapped_length(request);
+  const uint64_t end_offset = std::clamp(map.hole_end_offset(), offset + get_mapped_length(request),
+                                         offset + request.length.get());
   const auto describe_up_to = [&](uint64_t next_offset, uint32_t state) {
     const uint64_t length = std::clamp(next_offset, offset, end_offset) - offset;
     if (length == 0) return;

@@ -50,6 +50,9 @@ class IndexGeneration {
   // Fills the unknown elements of blocks, which start at first_block, in the same way.
   void resolve_allocation(VolumeId volume_id, uint64_t first_block,
                           std::span<Allocation> blocks) const;
+  // Returns the indexes of the written blocks in a range, in no particular order.
+  [[nodiscard]] std::vector<uint64_t> find_blocks(VolumeId volume_id, uint64_t first_block,
+                                                  uint64_t end_block) const;
   // Returns the volume whose earlier contents volume_id starts this generation with, or 0 if it
   // starts empty.
   [[nodiscard]] VolumeId get_source_volume(VolumeId volume_id) const;
@@ -61,9 +64,6 @@ class IndexGeneration {
  private:
   using BlockKey = std::pair<VolumeId, uint64_t>;
 
-  // Returns the indexes of the written blocks in a range, in no particular order.
-  [[nodiscard]] std::vector<uint64_t> find_blocks(VolumeId volume_id, uint64_t first_block,
-                                                  uint64_t end_block) const;
   void add_zeroed_blocks(VolumeId volume_id, uint64_t first_block, uint64_t end_block);
   [[nodiscard]] bool is_zeroed(const BlockKey& key) const;
 

@@ -10,6 +10,7 @@ constexpr size_t kMaxSuspectChunkCount = 65'536;
 constexpr size_t kMaxSuspectAddressRangeCount = 4096;
 constexpr size_t kMaxReportedRangeCount = 50'000;
 constexpr Duration kMinSurveyInterval = std::chrono::milliseconds(500);
+constexpr Duration kMaxSurveyInterval = std::chrono::seconds(10);
 // The pause after a survey, as a multiple of its duration.
 constexpr int kSurveyPauseFactor = 9;
 constexpr size_t kEntriesPerMapScanStep = 1024;
@@ -134,7 +135,7 @@ Task<> LossMonitor::run_surveys() {
     publish_report(losses);
     if (has_recovered_) dependencies_.on_recovery();
     const Duration pause = kSurveyPauseFactor * (clock.get_time() - start_time);
-    co_await sleep_for(clock, std::max(kMinSurveyInterval, pause));
+    co_await sleep_for(clock, std::clamp(pause, kMinSurveyInterval, kMaxSurveyInterval));
   }
 }
 

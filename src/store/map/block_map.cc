@@ -6,6 +6,11 @@ namespace {
 constexpr size_t kEntriesPerScan = 256;
 constexpr size_t kEntriesPerDifference = 2048;
 constexpr Duration kEntryScanCost(30);
+// In a family with more layers, a difference looks up only the layers that make it, if they are
+// few.
+constexpr size_t kMaxComparedLayerCount = 32;
+constexpr size_t kMaxNewerLayerCount = 8;
+constexpr Duration kLayerLookupCost(500);
 
 struct VisibleChunks {
   FamilyId family_id = 0;
@@ -105,6 +110,85 @@ Task<BlockMask> find_unlocated_blocks(const BufferedTree& locations, ChunkId chu
   co_return version.mask;
 }
 
+// Returns the layers with entries that the volume has on top of the base, by ascending ID, if they
+// are few and the base has no entries that the volume lacks. Consecutive snapshots are like that.
+std::optional<std::vector<LayerId>> list_newer_layers(const VolumeFamily& family,
+                                                      VolumeId volume_id, VolumeId base_id) {
+  std::array layer_ids{family.get_volume_layer_id(volume_id), family.get_volume_layer_id(base_id)};
+  std::vector<LayerId> newer_ids;
+  const auto get_order = [&family](LayerId layer_id) {
+    return layer_id == kNoLayer ? -1 : int{family.get_position(layer_id).order};
+  };
+  for (size_t step = 0; layer_ids[0] != layer_ids[1]; ++step) {
+    // The layer that is later in pre-order is not an ancestor of the other.
+    const size_t side = get_order(layer_ids[0]) > get_order(layer_ids[1]) ? 0 : 1;
+    const Layer& layer = family.get_layer(layer_ids[side]);
+    if (step == kMaxNewerLayerCount || !layer.zeroed_ranges.empty()) return std::nullopt;
+    if (layer.entry_count > 0 && side == 1) return std::nullopt;
+    if (layer.entry_count > 0) newer_ids.push_back(layer_ids[side]);
+    layer_ids[side] = layer.parent_id;
+  }
+  std::ranges::sort(newer_ids);
+  return newer_ids;
+}
+
+// Returns the difference that the layers make, without reading a chunk's other versions.
+Task<Result<VolumeDifference>> find_layer_changes(PageStore& pages, const BlockMapState& state,
+                                                  BlockRange range,
+                                                  std::vector<LayerId> layer_ids) {
+  const FamilyId family_id = state.family_ids.at(range.volume_id);
+  const VolumeFamily& family = *state.families.at(family_id);
+  const BufferedTree owners(pages, kOwnershipTree, state.ownership_tree);
+  BlockInterval interval = get_block_interval(range);
+  KeyRange keys = get_chunk_key_range(family_id, interval);
+  IntervalSet written;
+  IntervalSet zeroed;
+  for (size_t chunk_count = 1; !layer_ids.empty(); ++chunk_count) {
+    const Result<TreeKey> first_key = co_await owners.find_first_key(keys);
+    if (!first_key) co_return forward_error(first_key);
+    if (*first_key == keys.end) break;
+    const ChunkId chunk = get_key_chunk(*first_key);
+    EntryVector entries;
+    for (const LayerId layer_id : layer_ids) {
+      const KeyRange layer_keys{chunk.get_ownership_key(layer_id, 0),
+                                chunk.get_ownership_key(layer_id + 1, 0)};
+      const Result<EntryVector> scanned = co_await owners.scan(layer_keys);
+      if (!scanned) co_return forward_error(scanned);
+      entries.insert(entries.end(), scanned->begin(), scanned->end());
+    }
+    co_await pages.get_slicer().reserve_time(kLayerLookupCost * (layer_ids.size() + 1));
+    const ChunkOwnership ownership(family, entries);
+    const BlockMask range_mask = get_interval_mask(interval, chunk.chunk_index);
+    const BlockMask data_mask =
+        ownership.get_view(family.get_volume_layer_id(range.volume_id)).get_data_mask();
+    add_mask(chunk.chunk_index, range_mask & data_mask, written);
+    add_mask(chunk.chunk_index, range_mask & ~data_mask & merge_masks(ownership.get_all_versions()),
+             zeroed);
+    keys.begin = first_key->get_group_end();
+    if (chunk_count < kEntriesPerDifference) continue;
+    interval.end = std::min(interval.end, (chunk.chunk_index + 1) * kBlocksPerChunk);
+    break;
+  }
+  VolumeDifference difference{.end_block = interval.end};
+  append_ranges(range.volume_id, written, interval.end, difference.written_ranges);
+  append_ranges(range.volume_id, zeroed, interval.end, difference.zeroed_ranges);
+  co_return difference;
+}
+
+// Returns the argument for find_layer_changes(), or nullopt if the volumes' views must be compared.
+std::optional<std::vector<LayerId>> plan_layer_comparison(const BlockMapState& state,
+                                                          VolumeId volume_id, VolumeId base_id) {
+  const auto volume = state.family_ids.find(volume_id);
+  const auto base = state.family_ids.find(base_id);
+  if (volume == state.family_ids.end() || base == state.family_ids.end() ||
+      volume->second != base->second || state.ownership_tree.detached) {
+    return std::nullopt;
+  }
+  const VolumeFamily& family = *state.families.at(volume->second);
+  if (family.get_layers().size() <= kMaxComparedLayerCount) return std::nullopt;
+  return list_newer_layers(family, volume_id, base_id);
+}
+
 }  // namespace
 
 uint64_t BlockMapState::get_mapped_blocks(VolumeId volume_id) const {
@@ -146,6 +230,11 @@ Task<std::vector<BlockRange>> find_mapped_ranges(PageStore& pages, const BlockMa
 
 Task<VolumeDifference> find_difference(PageStore& pages, const BlockMapState& state,
                                        BlockRange range, VolumeId base_id) {
+  if (auto layer_ids = plan_layer_comparison(state, range.volume_id, base_id)) {
+    Result<VolumeDifference> changes =
+        co_await find_layer_changes(pages, state, range, std::move(*layer_ids));
+    if (changes) co_return std::move(*changes);
+  }
   VisibleChunks volume = co_await scan_visible_chunks(pages, state, range, kEntriesPerDifference);
   const BlockRange base_range{base_id, range.first_block, volume.end_block - range.first_block};
   VisibleChunks base =

@@ -132,6 +132,17 @@ Task<BufferedTree::PartialScan> BufferedTree::scan_readable(KeyRange range, size
   co_return scanned;
 }
 
+Task<Result<TreeKey>> BufferedTree::find_first_key(KeyRange range) const {
+  while (range.begin < range.end) {
+    PathSearch search{.range = range, .page = state_.root};
+    const Status status = co_await search_path(search, 0);
+    if (!status) co_return forward_error(status);
+    if (!search.entries.empty()) co_return search.entries.front().key;
+    range.begin = search.range.end;
+  }
+  co_return range.end;
+}
+
 Task<Result<std::optional<TreeEntry>>> BufferedTree::search_key(TreeKey key, ScanDepth depth,
                                                                 uint32_t min_oldest_level) const {
   absl::InlinedVector<TreeRoot, 2> roots{state_.root};

@@ -39,6 +39,9 @@ class BufferedTree {
   // The same as scan(), but continues after each page that is unreadable or beyond depth.
   Task<PartialScan> scan_readable(KeyRange range, size_t entry_limit = SIZE_MAX,
                                   ScanDepth depth = ScanDepth::kAllPages) const;
+  // Returns the lowest key in range that has a value or a tombstone in an attached page, or
+  // range.end. Unlike a scan, it does not read the rest of that key's group.
+  Task<Result<TreeKey>> find_first_key(KeyRange range) const;
   // Returns the newest value or tombstone of key. Reads no page below the one that has it.
   Task<Result<std::optional<TreeEntry>>> find_entry(TreeKey key,
                                                     ScanDepth depth = ScanDepth::kAllPages) const;

@@ -46,7 +46,8 @@ void Host::expect_data_loss() {
 void Host::check_error_is_expected(const Error& error) {
   if ((error.code == ErrorCode::kNoSpace && context_.profile.may_fill_pool) ||
       (error.code == ErrorCode::kSessionExpired && context_.profile.may_expire_sessions) ||
-      (error.code == ErrorCode::kTimeout && has_request_timeout_)) {
+      (error.code == ErrorCode::kTimeout && has_request_timeout_) ||
+      (is_media_error(error) && context_.may_reads_fail)) {
     return;
   }
   is_stopping_ = true;

@@ -5,6 +5,10 @@
 
 namespace pairstore::simulation {
 
+inline bool is_media_error(const Error& error) {
+  return error.code == ErrorCode::kIoError || error.code == ErrorCode::kCorruption;
+}
+
 // What the workloads, the faults and the checks of one run share.
 struct RunContext {
   explicit RunContext(Profile run_profile)
@@ -21,6 +25,8 @@ struct RunContext {
   const Profile profile;
   const Logger logger{"simulator"};
   std::optional<std::string> violation;
+  // From read errors on more disks than the parity covers until the end of their round.
+  bool may_reads_fail = false;
   SimulatedCluster cluster;
   World& world = cluster.get_world();
   Random& random = world.get_random();

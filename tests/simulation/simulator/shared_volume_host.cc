@@ -72,6 +72,9 @@ Task<> SharedVolumeHost::send_write(SectorRange range, uint64_t value) {
     co_return;
   }
   check_error_is_expected(status.error());
+  if (is_media_error(status.error())) {
+    get_context().report_violation("unexpected error: a write failed: {}", status.error().message);
+  }
   const ErrorCode code = status.error().code;
   if (code == ErrorCode::kNoSpace && range.sector_count <= kMaxAtomicSectorCount) {
     history.record_write_refusal(index);

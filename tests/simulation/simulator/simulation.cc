@@ -45,6 +45,7 @@ void Simulation::recover_cluster(const DamageBudget& damage) {
                          (3 * detection.heartbeat_interval));
   restore_service(damage);
   wait_until_healthy();
+  context_.may_reads_fail = false;
   if (damage.has_damaged_disks()) {
     scrub_disks();
     wait_until_healthy();

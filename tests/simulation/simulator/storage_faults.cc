@@ -200,7 +200,8 @@ Task<> fail_disk_operations(Fault fault) {
       .write_failure_probability = random.choose_value({0.0, 0.1, 1.0}),
       .sync_failure_probability = random.choose_value({0.0, 0.3, 1.0}),
       .failing_path_substring = random.choose_value({"", "mailbox", "log", "data", "data0"})};
-  // An unreadable block counts as lost, even if the error is transient.
+  // Unreadable mailbox and log disks count as lost. Data disks are beyond the budget in
+  // fail_data_reads().
   if (conditions.read_failure_probability > 0 &&
       !fault.damage.try_damage_shelf(fault.shelf_index)) {
     conditions.read_failure_probability = 0;
@@ -210,6 +211,23 @@ Task<> fail_disk_operations(Fault fault) {
       conditions.failing_path_substring, conditions.read_failure_probability,
       conditions.write_failure_probability, conditions.sync_failure_probability);
   return apply_disk_conditions(fault, conditions);
+}
+
+// Reads of the data disks fail in several shelves, beyond what the parity covers. Nothing is lost.
+Task<> fail_data_reads(Fault fault) {
+  Random& random = fault.context.random;
+  const DiskConditions conditions{
+      .read_failure_probability = random.choose_value({0.2, 0.5, 1.0}),
+      .failing_path_substring = random.choose_value({"data", "data", "data0"})};
+  fault.context.logger.log_info("reads of '*{}*' fail with probability {}",
+                                conditions.failing_path_substring,
+                                conditions.read_failure_probability);
+  fault.context.may_reads_fail = true;
+  std::array<Task<>, kShelfCount> failures;
+  for (fault.shelf_index = 0; fault.shelf_index < kShelfCount; ++fault.shelf_index) {
+    failures[fault.shelf_index] = apply_disk_conditions(fault, conditions);
+  }
+  for (const Task<>& failure : failures) co_await failure;
 }
 
 Task<> stall_disks(Fault fault) {
@@ -243,6 +261,7 @@ std::vector<FaultType> list_storage_faults() {
           {"corrupt_data_disk", corrupt_data_disk},
           {"lose_or_misdirect_writes", lose_or_misdirect_writes},
           {"fail_disk_operations", fail_disk_operations},
+          {"fail_data_reads", fail_data_reads, kMultiple},
           {"stall_disks", stall_disks},
           {"throttle_shelf", throttle_shelf, kMultiple}};
 }

@@ -219,7 +219,7 @@ TEST_P(RandomDamageTest, NothingIsWrongOrLostOnceTheDisksReturn) {
   expect_no_loss();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomDamageTest, testing::Range<uint64_t>(0, 12));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomDamageTest, testing::Range<uint64_t>(60, 72));
 
 }  // namespace
 }  // namespace pairstore

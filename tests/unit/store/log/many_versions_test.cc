@@ -1,0 +1,75 @@
+#include <gmock/gmock.h>
+
+#include "unit/store/log/log_store_fixture.h"
+
+namespace pairstore {
+namespace {
+
+// One chunk with a version for each of many snapshots. Without caches, disk reads measure the work.
+class ManyVersionsTest : public LogStoreFixture {
+ protected:
+  static constexpr VolumeId kSnapshotCount = 400;
+  static constexpr VolumeId kLastSnapshotId = kSnapshotCount + 1;
+  static constexpr uint64_t kColdBlock = 63;
+  // The versions fill about 50 leaves, and a lookup passes through 4 to 5 pages.
+  static constexpr uint64_t kMaxReadCount = 25;
+
+  ManyVersionsTest() : LogStoreFixture(1, {.max_leaf_entries = 12, .max_children = 4}) {
+    commit_changes({.written_blocks = {{1, kColdBlock}}});
+    for (VolumeId snapshot_id = 2; snapshot_id <= kLastSnapshotId; ++snapshot_id) {
+      commit_changes(
+          {.volume_operations = {{snapshot_id, 1}}, .written_blocks = {{1, snapshot_id % 8}}});
+    }
+    cluster_.settings.store.map_cache_size = 1;
+    cluster_.settings.store.read_cache_size = 0;
+    reopen_store();
+  }
+
+  uint64_t count_disk_reads(const std::function<void()>& action) {
+    const uint64_t initial_count = disks_.get_counters().read_count;
+    action();
+    return disks_.get_counters().read_count - initial_count;
+  }
+
+  VolumeDifference compare_volumes(VolumeId volume_id, VolumeId base_id) {
+    return bed_.run_task(store_->compare_volumes({volume_id, 0, kVolumeBlocks}, base_id)).value();
+  }
+};
+
+TEST_F(ManyVersionsTest, OnlyTheFirstReadOfAChunkScansItsVersions) {
+  const auto read_cold_block = [this] { ASSERT_TRUE(read_range({1, kColdBlock, 1})); };
+  EXPECT_GT(count_disk_reads(read_cold_block), 2 * kMaxReadCount);
+  EXPECT_LT(count_disk_reads(read_cold_block), kMaxReadCount);
+}
+
+TEST_F(ManyVersionsTest, CachedViewsFollowEachKindOfChange) {
+  const std::array<Changes, 4> all_changes{
+      Changes{.written_blocks = {{1, 20}}}, Changes{.zeroed_ranges = {{1, 2, 3}}},
+      Changes{.volume_operations = {{1, 50}}}, Changes{.volume_operations = {{60, 0}, {61, 0}}}};
+  cluster_.settings.store.map_cache_size = 0;
+  reopen_store();
+  for (const Changes& changes : all_changes) {
+    expect_model_contents();
+    commit_changes(changes);
+  }
+  expect_consistent_store();
+}
+
+TEST_F(ManyVersionsTest, ConsecutiveSnapshotsAreComparedByTheirOwnLayers) {
+  VolumeDifference difference;
+  EXPECT_LT(count_disk_reads([&] { difference = compare_volumes(203, 202); }), kMaxReadCount);
+  EXPECT_THAT(difference.written_ranges, testing::ElementsAre(testing::FieldsAre(203, 202 % 8, 1)));
+  EXPECT_THAT(difference.zeroed_ranges, testing::IsEmpty());
+  EXPECT_EQ(difference.end_block, kVolumeBlocks);
+
+  commit_changes({.zeroed_ranges = {{1, kColdBlock, 1}}});
+  difference = compare_volumes(1, kLastSnapshotId);
+  EXPECT_THAT(difference.written_ranges,
+              testing::ElementsAre(testing::FieldsAre(1, kLastSnapshotId % 8, 1)));
+  EXPECT_THAT(difference.zeroed_ranges, testing::ElementsAre(testing::FieldsAre(1, kColdBlock, 1)));
+  EXPECT_THAT(compare_volumes(202, 203).written_ranges,
+              testing::ElementsAre(testing::FieldsAre(202, 202 % 8, 1)));
+}
+
+}  // namespace
+}  // namespace pairstore
