@@ -87,6 +87,11 @@ class PoolMover {
       if (!status) co_return forward_error(status);
     }
     if (view.get_server_index()) {
+      // The owner would wait for the hosts, and could exceed a short timeout without naming them.
+      const std::string& veto = view.get_best_reply().handover_veto();
+      if (!veto.empty() && waits_for_host(view)) {
+        co_return make_error(ErrorCode::kUnavailable, "{}", veto);
+      }
       request.mutable_hand_over();
     } else {
       proto::AdminRequest::TakeOver& take_over = *request.mutable_take_over();
