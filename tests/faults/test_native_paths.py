@@ -33,8 +33,9 @@ def test_one_idle_gateway_of_two_with_the_cluster_file_vetoes_giveback(pair: Iso
         assert pair.get_pool()["current_owner"] == PARTNER
 
         for command in (["giveback", OWNER], ["rolling-restart"]):
-            refusal = pair.cluster.run(*command, "--timeout", "10s", expected_status=1).stderr
-            assert f"'{cut_off_name}'" in refusal and f"'{other_name}'" not in refusal
+            refusal = pair.cluster.run(*command, "--timeout", "10s", expected_status=1)
+            error = refusal.stderr.splitlines()[-1]
+            assert f"'{cut_off_name}'" in error and f"'{other_name}'" not in error
         handle.pwrite(b"a" * 512, 0)
         pair.network.heal()
         pair.wait_for_owner(OWNER)

@@ -41,8 +41,8 @@ class NvmeHost:
 
     def connect_all(self, options: str = "", controller_index: int = 0) -> None:
         """nvme-cli's exit status does not tell whether every path has connected."""
-        address = self.cluster.run_json("nvme", "list")["subsystems"][0]["addresses"][controller_index]
-        host, port = address.split(":")
+        addresses = self.cluster.run_json("nvme", "list")["subsystems"][0]["addresses"]
+        host, port = addresses[controller_index].split(":")
         self.guest.run(f"nvme connect-all -t tcp -a {host} -s {port} {options}", None)
 
     def list_devices(self) -> dict[str, str]:

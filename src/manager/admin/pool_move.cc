@@ -49,7 +49,7 @@ class PoolMover {
       const Result<proto::AdminReply> reply = co_await request_move(view, is_takeover);
       if (reply && !reply->message().empty()) loss_report += "; " + reply->message();
       if (reply || is_resyncing(view)) last_progress_time = runtime_.get_time();
-      if (waits_for_host(view)) obstacle_timeout = kHostPathTimeout;
+      obstacle_timeout = std::max(obstacle_timeout, get_obstacle_timeout(view));
       const bool is_expired =
           runtime_.get_time() >= std::min(deadline, last_progress_time + obstacle_timeout);
       if (reply && !is_expired) continue;
@@ -149,6 +149,10 @@ class PoolMover {
   bool waits_for_host(const PoolView& view) const {
     return view.replies[destination_index_] &&
            !list_hosts_without_path(view, destination_index_).empty();
+  }
+
+  Duration get_obstacle_timeout(const PoolView& view) const {
+    return waits_for_host(view) ? kHostPathTimeout : kObstacleTimeout;
   }
 
   bool is_resyncing(const PoolView& view) const {
