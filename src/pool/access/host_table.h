@@ -17,7 +17,7 @@ class HostTable {
   // Does nothing if the table has the same or a newer version.
   Status put_host(const proto::HostRecord& host);
 
-  // These three return null for an unknown or deleted host.
+  // The find functions return null for an unknown or deleted host.
   [[nodiscard]] const proto::HostRecord* find_by_name(const std::string& name) const;
   [[nodiscard]] const proto::HostRecord* find_by_credential(CredentialId credential_id) const;
   // By name, including deleted hosts.

@@ -53,7 +53,7 @@ class NvmeFixture : public testing::Test {
     return world_.run_until([&queue] { return queue.is_closed(); }, timeout);
   }
 
-  // These three use a block whose bytes all have one value.
+  // The block helpers use the first block, whose bytes all have one value.
   static uint16_t submit_write(const Path& path, char value);
   StatusCode write_block(const Path& path, char value) {
     return wait_for_response(*path.io, submit_write(path, value)).status;
