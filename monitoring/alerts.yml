@@ -37,6 +37,19 @@ groups:
         annotations:
           summary: "The journal mirror of {{ $labels.pool }} is not in sync."
 
+      - alert: PairstoreJournalDamaged
+        expr: max by (job, pair, pool) (pairstore_pool_journal_damaged_ranges) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The journal of {{ $labels.pool }} is damaged, and no intact copy is reachable."
+
+      - alert: PairstoreJournalRepaired
+        expr: max by (job, pair, node) (increase(pairstore_pool_journal_repaired_ranges_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has repaired damage in its journal."
+
       - alert: PairstoreJournalFilling
         expr: |
           max by (job, pair, pool) (

@@ -139,6 +139,28 @@ tests:
             exp_annotations:
               summary: "Hosts write to p faster than its shelves store the data."
 
+  - name: a journal is damaged and then repaired
+    interval: 1m
+    input_series:
+      - {series: 'pairstore_pool_journal_damaged_ranges{node="a", pool="p"}', values: "0 1 1 0 0"}
+      - series: 'pairstore_pool_journal_repaired_ranges_total{node="a", pool="p"}'
+        values: "0 0 0 1 1"
+    alert_rule_test:
+      - {alertname: PairstoreJournalRepaired, eval_time: 2m, exp_alerts: []}
+      - alertname: PairstoreJournalDamaged
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "The journal of p is damaged, and no intact copy is reachable."
+      - {alertname: PairstoreJournalDamaged, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreJournalRepaired
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: a}
+            exp_annotations:
+              summary: "a has repaired damage in its journal."
+
   - name: a watchdog stops
     interval: 1m
     input_series:
