@@ -92,7 +92,7 @@ def test_counters_match_the_requests(cluster, start_gateway):
     wait_for_metric(
         port, "pool_request_duration_seconds_bucket", 10, pool=POOL, operation="write", le="+Inf")
     wait_for_metric(port, "pool_request_errors_total", 0)
-    cluster.run("volume", "delete", "data")
+    cluster.run("volume", "delete", "data", "--force")
     with pytest.raises(nbd.Error):
         handle.pread(4096, 0)
     wait_for_metric(port, "pool_request_errors_total", 1, pool=POOL, operation="read")

@@ -30,9 +30,9 @@ std::vector<std::string> split_backend(const std::string& backend) {
 
 }  // namespace
 
-DeviceAttachment::DeviceAttachment(const KernelDevice& device, const std::string& volume_name)
+DeviceAttachment::DeviceAttachment(const KernelDevice& device, std::string volume_name)
     : device_(device),
-      volume_name_(volume_name),
+      volume_name_(std::move(volume_name)),
       socket_path_(make_device_socket_path(device.get_name())) {}
 
 Status DeviceAttachment::check_availability() const {

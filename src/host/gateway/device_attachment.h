@@ -12,7 +12,7 @@ namespace pairstore {
 // block, so they must not run on an event loop of that gateway.
 class DeviceAttachment {
  public:
-  DeviceAttachment(const KernelDevice& device, const std::string& volume_name);
+  DeviceAttachment(const KernelDevice& device, std::string volume_name);
 
   [[nodiscard]] std::string get_device_path() const { return device_.get_path(); }
   [[nodiscard]] const std::string& get_socket_path() const { return socket_path_; }
