@@ -150,25 +150,30 @@ uint64_t SegmentTable::get_degraded_bytes() const {
 }
 
 std::bitset<kShelfCount> SegmentTable::find_required_shelves() const {
+  std::bitset<kShelfCount> reachable_shelves;
+  const DiskMask usable_disks = disks_.get_usable_disks();
+  for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
+    if (usable_disks[disk_index]) reachable_shelves.set(get_disk_address(disk_index).shelf_index);
+  }
   std::bitset<kShelfCount> shelves;
   for (const auto& [segment_id, segment] : segments_) {
-    std::array<size_t, kShelfCount> shelf_counts{};  // Of complete and available columns.
-    size_t total_count = 0;
-    for (size_t column = 0; column < segment->column_count; ++column) {
+    if (segment->row_count == 0) continue;
+    const auto get_shelf_index = [&](size_t column) {
+      return get_disk_address(segment->columns[column].disk_index).shelf_index;
+    };
+    const ColumnSet intact_columns = segment->select_columns([&](size_t column) {
       const Disk& disk = *segment->disks[column];
-      if (!disk.state.is_available || disk.is_rolled_back ||
-          segment->columns[column].valid_row_count != segment->row_count) {
-        continue;
-      }
-      ++shelf_counts[get_disk_address(segment->columns[column].disk_index).shelf_index];
-      ++total_count;
-    }
-    if (segment->row_count == 0 || total_count < segment->data_column_count) continue;
+      return (disk.state.is_available || !reachable_shelves[get_shelf_index(column)]) &&
+             !disk.is_rolled_back && segment->columns[column].valid_row_count == segment->row_count;
+    });
+    if (intact_columns.count() < segment->data_column_count) continue;
     for (size_t index = 0; index < kShelfCount; ++index) {
-      if (total_count - shelf_counts[index] < segment->data_column_count) shelves.set(index);
+      const ColumnSet other_columns =
+          segment->select_columns([&](size_t column) { return get_shelf_index(column) != index; });
+      if ((intact_columns & other_columns).count() < segment->data_column_count) shelves.set(index);
     }
   }
-  return shelves;
+  return shelves & reachable_shelves;
 }
 
 uint64_t SegmentTable::count_unprotected_bytes() const {

@@ -43,7 +43,8 @@ class SegmentTable {
   [[nodiscard]] uint64_t get_degraded_bytes() const;
   // Returns the data in rows that have no spare column, not even on an unavailable disk.
   [[nodiscard]] uint64_t count_unprotected_bytes() const;
-  // Returns the shelves without which a segment that is readable now would not be.
+  // Returns the shelves without which a segment would be unreadable, even for a controller that
+  // reaches the shelves that this one does not. It names none of the latter.
   [[nodiscard]] std::bitset<kShelfCount> find_required_shelves() const;
   // Must follow every change of a segment's row_count or valid_row_count.
   void handle_row_count_change() { degraded_bytes_.reset(); }

@@ -12,18 +12,16 @@ void block_path(Scenario& scenario, SimulatedController& controller, size_t shel
                                    scenario.cluster.get_shelf(shelf_index).get_machine(), true);
 }
 
-// With the data disks of shelf 0 failed, the other two shelves are both needed.
+// Until a replaced disk of shelf 0 is rebuilt, the other two shelves are both needed.
 void hide_data_from_partner(Scenario& scenario) {
   scenario.simulation.get_workload().stop_hosts();
   scenario.world.run_for(3s);
   ASSERT_TRUE(scenario.damage.try_damage_data_disk(0, 0));
   SimulatedShelf& shelf = scenario.cluster.get_shelf(0);
-  shelf.get_storage().get_conditions() = {.read_failure_probability = 1,
-                                          .write_failure_probability = 1,
-                                          .sync_failure_probability = 1,
-                                          .failing_path_substring = "data"};
   shelf.kill();
+  shelf.get_storage().remove_file(shelf.get_disk_path("data0"));
   shelf.start();
+  shelf.set_data_write_limit(kKiB);
   scenario.world.run_for(3s);
   block_path(scenario, scenario.partner, 1);
 }
@@ -35,6 +33,7 @@ bool can_former_owner_serve_again(Scenario& scenario) {
 
 void expect_recovery(Scenario& scenario) {
   scenario.set_shelf_conditions({});
+  scenario.set_checkpoints_blocked(false);
   EXPECT_EQ(scenario.finish_run().violation, std::nullopt);
 }
 
@@ -62,6 +61,20 @@ TEST(ReadinessTest, APartnerWithoutDataLeavesThePoolToItsOwner) {
     EXPECT_TRUE(can_former_owner_serve_again(scenario));
     expect_recovery(scenario);
   }
+}
+
+// Stripes without shelf 0 keep their parity, and the partner reaches the older ones' columns there.
+TEST(ReadinessTest, APartnerWithOtherShelvesTakesOverIfItCanReadAllData) {
+  Scenario scenario(0, kNoMutation);
+  block_path(scenario, scenario.owner, 0);
+  block_path(scenario, scenario.partner, 1);
+  scenario.run_burst(6s);
+  EXPECT_EQ(scenario.partner.get_status().takeover_obstacle(), "");
+  scenario.owner.kill();
+  EXPECT_TRUE(scenario.cluster.poll_until([&] { return scenario.cluster.find_owner() == 1; }, 5s));
+  scenario.simulation.get_workload().stop_hosts();
+  scenario.simulation.get_workload().read_back_volumes(/*is_rollback_allowed=*/false);
+  expect_recovery(scenario);
 }
 
 TEST(ReadinessTest, APlannedTakeoverWithoutDataLeavesTheOwnerServing) {
