@@ -21,7 +21,8 @@ PoolServer::PoolServer(Dependencies dependencies)
                            space_.update_promises();
                            admission_.admit_queued_requests();
                          }}),
-      space_({.pool = dependencies.pool,
+      space_({.clock = dependencies.clock,
+              .pool = dependencies.pool,
               .state = dependencies.state,
               .store = dependencies.store,
               .checkpointer = checkpointer_,

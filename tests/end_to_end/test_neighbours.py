@@ -2,10 +2,16 @@
 
 import os
 import select
+import signal
 import struct
+import time
 
 import nbd
+import pytest
 
+from harness.gateway import Gateway
+from harness.hosts import register_host
+from harness.nvme_initiator import READ, SUCCESS, NvmeInitiator, get_namespace_id
 from harness.waiting import wait_until
 from harness.writer import MEBIBYTE
 
@@ -72,3 +78,38 @@ def test_stopped_reader_and_limited_volume_do_not_stall_their_gateway(cluster, s
         handle = gateway.connect(name)
         for _ in range(4):
             wait_for_reply(handle, start_write(handle, MEBIBYTE))
+
+
+def test_limit_yields_to_an_nvme_host_and_is_reported(cluster):
+    volumes = [cluster.create_volume(name) for name in ("limited", "other")]
+    cluster.run("volume", "limit", "limited", "--bandwidth", 10)
+    path = NvmeInitiator(cluster, "db1", *volumes).connect_path("pair0-a")
+    limited_id, other_id = (get_namespace_id(cluster, name) for name in volumes)
+    start_time = time.monotonic()
+    # At the limit, each of these reads takes 51 s.
+    command_ids = [path.submit_block_command(READ, limited_id) for _ in range(100)]
+    assert path.write_sector(other_id, b"a") == SUCCESS
+    assert {path.wait_for_response(command_id).status for command_id in command_ids} == {SUCCESS}
+    assert time.monotonic() - start_time > 8
+    assert cluster.get_pools("pair0-a")[0]["yielding_volumes"] == ["limited"]
+    assert "The limit of limited yields" in cluster.run("status").stdout
+
+
+@pytest.mark.cluster_settings({"connections.max_count": 16, "connections.max_count_per_host": 16})
+def test_revoked_host_does_not_keep_others_from_connecting(cluster):
+    # A gateway has one connection for each volume, so the two hosts together exceed the limit.
+    old_volumes, new_volumes = (
+        [cluster.create_volume(f"{prefix}{index}", "1M") for index in range(10)]
+        for prefix in ("old", "new")
+    )
+    revoked = register_host(cluster, "revoked", *old_volumes)
+    successor = register_host(cluster, "successor", *new_volumes)
+    with Gateway(revoked, old_volumes) as old_gateway:
+        for name in old_volumes:
+            old_gateway.connect(name).pwrite(b"x" * 512, 0)
+        old_gateway.process.send_signal(signal.SIGSTOP)  # Its connections stay open.
+        cluster.run("host", "delete", "revoked")
+        with Gateway(successor, new_volumes) as new_gateway:
+            for name in new_volumes:
+                handle = new_gateway.connect(name)
+                wait_for_reply(handle, start_write(handle, 4096))

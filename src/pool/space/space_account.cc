@@ -13,6 +13,9 @@ namespace {
 // limit, so that overwrites never stop.
 constexpr uint64_t kMinCheckpointBytes = 512 * kKiB;
 
+// Deleting a snapshot of a large volume can scan its map for minutes and free nothing.
+constexpr Duration kMaxReclaimWait = std::chrono::seconds(5);
+
 // Returns the size of the blocks that a checkpoint writes for the record.
 uint32_t get_allocation_bound(const RecordHeader& header) {
   const uint64_t end_offset = header.volume_offset + header.length;
@@ -39,7 +42,8 @@ std::optional<uint64_t> find_size_increase(uint64_t old_size, uint64_t new_size)
 }  // namespace
 
 SpaceAccount::SpaceAccount(Dependencies dependencies)
-    : pool_(dependencies.pool.get_pool()),
+    : clock_(dependencies.clock),
+      pool_(dependencies.pool.get_pool()),
       state_(dependencies.state),
       store_(dependencies.store),
       checkpointer_(dependencies.checkpointer),
@@ -134,6 +138,9 @@ void SpaceAccount::update_promises() {
     resolver_.clear_cache();
     discounts_.erase(discounts_.begin(), discounts_.lower_bound(tail_offset));
   }
+  const uint64_t used_bytes = store_.get_used_bytes();
+  const bool has_freed_space = std::exchange(used_bytes_, used_bytes) > used_bytes;
+  if (has_freed_space || !store_.is_reclaiming()) reclaim_wait_start_.reset();
   const VolumeCatalog& catalog = state_.get_catalog();
   const uint64_t metadata_version = state_.get_metadata_version();
   if (std::exchange(metadata_version_, metadata_version) != metadata_version) {
@@ -198,7 +205,10 @@ Result<AdmissionResult> SpaceAccount::delay_or_refuse_write(VolumeId volume_id, 
   // Later trims are not awaited, so that a stream of them cannot delay the write forever.
   const uint64_t blocked_offset =
       blocked_offsets_.try_emplace(volume_id, state_.get_ring().get_head().offset).first->second;
-  if (may_fit || may_journal_free_space(blocked_offset) || store_.is_reclaiming()) {
+  const TimePoint now = clock_.get_time();
+  if (!reclaim_wait_start_ && store_.is_reclaiming()) reclaim_wait_start_ = now;
+  const bool awaits_reclaim = reclaim_wait_start_ && now - *reclaim_wait_start_ < kMaxReclaimWait;
+  if (may_fit || may_journal_free_space(blocked_offset) || awaits_reclaim) {
     request_urgent_checkpoint();
     return AdmissionResult::kVolumeMustWait;
   }

@@ -20,6 +20,7 @@ namespace pairstore {
 class SpaceAccount {
  public:
   struct Dependencies {
+    const Clock& clock;
     PoolLocator pool;
     const PoolState& state;
     Store& store;
@@ -75,6 +76,7 @@ class SpaceAccount {
   // True if a record that starts before end_offset may free space at its checkpoint.
   [[nodiscard]] bool may_journal_free_space(uint64_t end_offset) const;
 
+  const Clock& clock_;
   const PoolConfig& pool_;
   const PoolState& state_;
   Store& store_;
@@ -91,6 +93,9 @@ class SpaceAccount {
   Discount total_discount_;
   // By volume: the journal's head when its next write first lacked space.
   absl::flat_hash_map<VolumeId, uint64_t> blocked_offsets_;
+  // Since when writes have waited for the store to reclaim space, without any gain.
+  std::optional<TimePoint> reclaim_wait_start_;
+  uint64_t used_bytes_ = 0;  // As of the last update_promises().
   uint64_t refused_write_count_ = 0;
 };
 
