@@ -17,7 +17,7 @@ class JournalWriter {
   // If false, a sealed generation exists, whose checkpoint will free space.
   [[nodiscard]] bool has_space(uint64_t payload_size) const;
 
-  // These return the result of the record's request, and require has_space().
+  // Appending returns the result of the record's request, and requires has_space().
   Status append_record(RecordHeader header, absl::FunctionRef<void(MutableByteSpan)> fill_payload);
   Status append_command(RecordHeader header, const proto::JournalCommand& command);
 

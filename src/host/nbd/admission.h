@@ -34,7 +34,7 @@ class Admission {
     if ((was_full && !is_full()) || (!had_memory && has_memory(volume))) condition_.notify_all();
   }
 
-  // These two count the connections whose clients can still receive replies. The second returns
+  // A client is a connection that can still receive replies. remove_client() returns
   // true if the export has none left.
   void add_client(size_t export_index) { ++exports_[export_index].client_count; }
   bool remove_client(size_t export_index) { return --exports_[export_index].client_count == 0; }

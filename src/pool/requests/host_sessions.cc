@@ -27,8 +27,11 @@ HostSessions::HostSessions(Clock& clock, PoolLocator pool, PoolState& state, Jou
 void HostSessions::open_session(const RequestContext& context, ByteSpan payload) {
   auto request = parse_message<proto::OpenSession>(payload);
   if (!request) {
-    replies_.send_read_reply(context,
-                             make_error(ErrorCode::kInvalidArgument, "malformed OpenSession"), 0);
+    replies_.send_read_reply(
+        context,
+        make_error(ErrorCode::kInvalidArgument,
+                   "the payload of {} bytes is not an OpenSession message", payload.size()),
+        0);
     return;
   }
   request->set_credential_id(context.credential_id);

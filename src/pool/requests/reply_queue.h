@@ -66,7 +66,7 @@ class ReplyQueue {
   // ownership check that started after hold_read_reply() has succeeded.
   void hold_read_reply(const std::shared_ptr<ReadReply>& reply, uint64_t required_offset);
   void set_read_result(ReadReply& reply, Result<ByteSpan> result);
-  // Does both, with a copy of result.
+  // Calls hold_read_reply() and set_read_result(), with a copy of result.
   void send_read_reply(const RequestContext& context, Result<ByteSpan> result,
                        uint64_t required_offset);
 

@@ -103,7 +103,10 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context, Byte
 AdmissionResult WritePath::try_execute_command(const RequestContext& context, ByteSpan payload) {
   const auto host_command = parse_message<proto::Command>(payload);
   if (!host_command) {
-    refuse_request(context, {.code = ErrorCode::kInvalidArgument, .message = "malformed Command"});
+    refuse_request(context,
+                   {.code = ErrorCode::kInvalidArgument,
+                    .message = fmt::format("the payload of {} bytes is not a Command message",
+                                           payload.size())});
     return AdmissionResult::kAdmitted;
   }
   Status status = AccessControl::check_command(context.credential_id, *host_command);

@@ -82,7 +82,8 @@ class SpaceAccount {
   Store& store_;
   Checkpointer& checkpointer_;
   SharingResolver resolver_;
-  uint64_t tail_offset_ = 0;  // These two are as of the last update_promises().
+  // The journal's tail and the metadata version at the last update_promises().
+  uint64_t tail_offset_ = 0;
   std::optional<uint64_t> metadata_version_;
 
   absl::flat_hash_set<VolumeId> reserved_volume_ids_;

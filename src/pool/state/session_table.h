@@ -31,7 +31,7 @@ class SessionTable {
   }
   [[nodiscard]] std::vector<ClientId> list_sessions(CredentialId credential_id) const;
   [[nodiscard]] bool has_stock_session(CredentialId credential_id) const;
-  // Like check_session(), and fails with kPermissionDenied for another credential's session.
+  // Fails with kSessionExpired, kFenced, or kPermissionDenied for another credential's session.
   [[nodiscard]] Status check_owner(ClientId client_id, CredentialId credential_id) const;
   // Fails with kSessionExpired or kFenced.
   [[nodiscard]] Status check_session(ClientId client_id) const;

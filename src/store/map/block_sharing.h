@@ -8,7 +8,7 @@ namespace pairstore {
 // See Store::get_volume_private_bytes().
 uint64_t count_private_blocks(const BlockMapState& state, VolumeId volume_id);
 
-// In these two, state must stay valid and unchanged until the task ends. A block whose ownership
+// In each scan, state must stay valid and unchanged until the task ends. A block whose ownership
 // entries are unreadable counts as shared. See the Store's methods.
 Task<std::vector<BlockSharing>> scan_block_sharing(PageStore& pages, const BlockMapState& state,
                                                    BlockRange range);
