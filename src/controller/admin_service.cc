@@ -2,6 +2,7 @@
 
 #include "config/settings_table.h"
 #include "ha/ownership_record.h"
+#include "pool/loss_list.h"
 
 namespace pairstore {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 Status execute_disk_request(const Coordinator& coordinator, const proto::AdminRequest& request) {
   const Result<DiskManager*> disks = coordinator.get_disk_manager();
   if (!disks) return forward_error(disks);
+  if (request.has_list_losses()) return {};
   if (request.has_start_scrub()) {
     (*disks)->start_scrub();
     return {};
@@ -70,6 +72,10 @@ proto::PoolStatus AdminService::get_status() const {
   for (proto::HostPathStatus& host : router_.get_paths().describe_hosts()) {
     *status.add_hosts() = std::move(host);
   }
+  if (const auto losses = coordinator_.get_loss_report()) {
+    *status.mutable_redundancy()->mutable_losses() =
+        summarize_volume_losses(*losses, coordinator_.get_catalog());
+  }
   status.set_core_count(options_.core_count);
   status.set_incarnation(options_.incarnation);
   *status.mutable_configuration() = configuration_;
@@ -82,6 +88,9 @@ Task<> AdminService::answer_request(Connection& connection, proto::AdminRequest 
   if (!result) reply.set_error_code(std::to_underlying(result.error().code));
   reply.set_message(result ? *result : result.error().message);
   *reply.mutable_status() = get_status();
+  if (const auto losses = coordinator_.get_loss_report(); losses && request.has_list_losses()) {
+    *reply.mutable_losses() = list_volume_losses(*losses, coordinator_.get_catalog());
+  }
   if (request.has_get_events()) {
     const auto events =
         events_.list_events_after(Duration(request.get_events().after_unix_nanoseconds()));
@@ -126,6 +135,7 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
     case proto::AdminRequest::kTestAlert:
       status = co_await coordinator_.test_alert();
       break;
+    case proto::AdminRequest::kListLosses:
     case proto::AdminRequest::kFailDisk:
     case proto::AdminRequest::kStartScrub:
       status = execute_disk_request(coordinator_, request);

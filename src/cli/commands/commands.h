@@ -21,6 +21,7 @@ void add_token_commands(Command& root);
 // Adds takeover, giveback and test-alert.
 void add_failover_commands(Command& root);
 void add_disk_commands(Command& root);
+void add_loss_commands(Command& root);
 void add_nvme_commands(Command& root);
 void add_check_command(Command& root);
 void add_config_commands(Command& root);

@@ -109,9 +109,13 @@ void append_pool_notes(const Json& pool, Table& notes) {
     if (pool[key].is_null()) continue;
     add_note(label + format_usage(pool[key]["completed_bytes"], pool[key]["total_bytes"]));
   }
+  if (pool["lost_bytes"] != 0) {
+    add_note(format_rounded_size(pool["lost_bytes"]) + " in " + pool["lost_volume_count"].dump() +
+             " volumes and snapshots cannot be read; see `pairstore loss list`");
+  }
   if (pool["lost_row_count"] != 0) {
     add_note("The last scrub could not repair " + pool["lost_row_count"].dump() +
-             " rows; `pairstore check` lists the blocks that are lost");
+             " rows; `pairstore loss list` shows the blocks that are lost");
   }
 }
 

@@ -15,11 +15,11 @@ int main(int argc, char** argv) {
       pairstore::add_snapshot_commands, pairstore::add_attach_command,
       pairstore::add_host_commands,     pairstore::add_certificate_commands,
       pairstore::add_failover_commands, pairstore::add_disk_commands,
-      pairstore::add_check_command,     pairstore::add_bench_command,
-      pairstore::add_pair_commands,     pairstore::add_move_commands,
-      pairstore::add_token_commands,    pairstore::add_dev_commands,
-      pairstore::add_config_commands,   pairstore::add_daemon_commands,
-      pairstore::add_nvme_commands,
+      pairstore::add_loss_commands,     pairstore::add_check_command,
+      pairstore::add_bench_command,     pairstore::add_pair_commands,
+      pairstore::add_move_commands,     pairstore::add_token_commands,
+      pairstore::add_dev_commands,      pairstore::add_config_commands,
+      pairstore::add_daemon_commands,   pairstore::add_nvme_commands,
   };
   pairstore::raise_descriptor_limit();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("cli"));  // Only results go to stdout.

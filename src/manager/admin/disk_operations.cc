@@ -20,11 +20,16 @@ std::unexpected<Error> make_no_server_error(const PoolView& view) {
                     view.pool.get_pool().name, view.get_redundancy_problem());
 }
 
-Task<Status> send_to_owner(Runtime& runtime, PoolLocator pool, proto::AdminRequest request) {
+Task<Result<proto::AdminReply>> ask_owner(Runtime& runtime, PoolLocator pool,
+                                          proto::AdminRequest request) {
   const PoolView view = co_await fetch_pool_view(runtime, pool, kRequestTimeout);
   if (!view.get_server_index()) co_return make_no_server_error(view);
-  const auto reply = co_await send_admin_request(runtime, pool, *view.get_server_index(), request,
-                                                 kRequestTimeout);
+  co_return co_await send_admin_request(runtime, pool, *view.get_server_index(), request,
+                                        kRequestTimeout);
+}
+
+Task<Status> send_to_owner(Runtime& runtime, PoolLocator pool, proto::AdminRequest request) {
+  const Result<proto::AdminReply> reply = co_await ask_owner(runtime, pool, std::move(request));
   co_return reply ? Status() : forward_error(reply);
 }
 
@@ -149,6 +154,14 @@ Task<Status> start_scrub(Runtime& runtime, PoolLocator pool) {
   proto::AdminRequest request;
   request.mutable_start_scrub();
   return send_to_owner(runtime, pool, request);
+}
+
+Task<Result<proto::LossList>> fetch_losses(Runtime& runtime, PoolLocator pool) {
+  proto::AdminRequest request;
+  request.mutable_list_losses();
+  const Result<proto::AdminReply> reply = co_await ask_owner(runtime, pool, std::move(request));
+  if (!reply) co_return forward_error(reply);
+  co_return reply->losses();
 }
 
 Task<Status> replace_disk(Runtime& runtime, DiskLocator disk) {

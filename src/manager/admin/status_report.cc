@@ -132,6 +132,8 @@ Json describe_pool(const PoolView& view) {
           {"scrub", describe_progress(redundancy.has_scrub(), redundancy.scrub())},
           {"completed_scrub_count", redundancy.completed_scrub_count()},
           {"lost_row_count", redundancy.lost_row_count()},
+          {"lost_bytes", redundancy.losses().lost_bytes()},
+          {"lost_volume_count", redundancy.losses().volume_count()},
           {"reads_per_second", reply.load().reads_per_second()},
           {"writes_per_second", reply.load().writes_per_second()},
           {"busy_fraction", reply.load().busy_fraction()},

@@ -62,6 +62,8 @@ void add_disk_metrics(const PoolLocator& pool, const proto::RedundancyStatus& re
                     redundancy.unprotected_bytes());
   metrics.add_gauge("pool_lost_rows", "Stripe rows that the last scrub could not repair.",
                     redundancy.lost_row_count());
+  metrics.add_gauge("pool_lost_bytes", "Data of volumes and snapshots that cannot be read.",
+                    redundancy.losses().lost_bytes());
 }
 
 void add_host_path_metrics(const PoolLocator& pool, const proto::PoolStatus& status,

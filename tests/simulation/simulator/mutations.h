@@ -19,7 +19,9 @@ inline constexpr auto kMutations = std::to_array<Mutation>({
     "journal-verification",
     "log-disk-generation",
     "mailbox-write-back",
+    "map-page-detachment",
     "mirror-wait",
+    "partial-block-base",
     "move-destination-checkpoint",
     "move-doubt",
     "move-end-checkpoint",
@@ -36,6 +38,7 @@ inline constexpr auto kMutations = std::to_array<Mutation>({
     "shelf-pool-check",
     "stale-mailbox-write",
     "writer-origin",
+    "unreadable-block-retention",
 });
 
 }  // namespace pairstore::simulation

@@ -24,7 +24,7 @@ void randomize_policies(Random& random, Settings& settings) {
   settings.giveback.automatic = random.draw_bool(0.7);
   settings.giveback.stable_period = random.choose_value({100ms, 1000ms, 30000ms});
   settings.checkpoint.interval = random.choose_value({100ms, 1000ms, 1000ms, 10000ms});
-  settings.store.map_cache_size = random.choose_value<uint64_t>({0, 64 * kKiB});
+  settings.store.map_cache_size = random.choose_value<uint64_t>({0, 1, 64 * kKiB});
   settings.store.read_cache_size = random.choose_value<uint64_t>({0, 256 * kKiB, 8 * kMiB});
   settings.rebuild.bytes_per_second = random.choose_value({8 * kMiB, 400 * kMiB});
   if (random.draw_bool(0.1)) settings.scrub.interval = 3s;

@@ -217,7 +217,7 @@ Task<> fail_disk_operations(Fault fault) {
 Task<> fail_data_reads(Fault fault) {
   Random& random = fault.context.random;
   const DiskConditions conditions{
-      .read_failure_probability = random.choose_value({0.2, 0.5, 1.0}),
+      .read_failure_probability = random.choose_value({0.5, 0.8, 1.0}),
       .failing_path_substring = random.choose_value({"data", "data", "data0"})};
   fault.context.logger.log_info("reads of '*{}*' fail with probability {}",
                                 conditions.failing_path_substring,
