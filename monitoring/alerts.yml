@@ -125,6 +125,12 @@ groups:
         annotations:
           summary: "{{ $labels.pool }} would lose data with one more disk."
 
+      - alert: PairstoreDataLost
+        expr: max by (job, pair, pool) (pairstore_pool_lost_bytes) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Parts of volumes in {{ $labels.pool }} cannot be read."
+
       - alert: PairstoreDataDamaged
         expr: max by (job, pair, pool) (pairstore_pool_lost_rows) > 0
         labels: {severity: critical}

@@ -276,6 +276,21 @@ tests:
             exp_annotations:
               summary: "p would lose data with one more disk."
 
+  - name: data cannot be read until it is overwritten
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_lost_bytes{pool="p"}
+        values: 0x4 512x4 0x4
+    alert_rule_test:
+      - {alertname: PairstoreDataLost, eval_time: 4m, exp_alerts: []}
+      - alertname: PairstoreDataLost
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: critical, pool: p}
+            exp_annotations:
+              summary: "Parts of volumes in p cannot be read."
+      - {alertname: PairstoreDataLost, eval_time: 12m, exp_alerts: []}
+
   - name: a scrub finds lost rows
     interval: 1m
     input_series:

@@ -50,6 +50,7 @@ interface Pool {
   unprotected_bytes: number;
   failed_disk_count: number;
   lost_row_count: number;
+  lost_bytes: number;
   rebuild: Progress | null;
   scrub: Progress | null;
 }

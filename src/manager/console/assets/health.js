@@ -20,6 +20,8 @@ const RULES = [
         "the pair link is down",
       pool.takeover_obstacle,
     ])],
+  ["critical", "Data lost", ({ pools }) => pools.map((pool) => pool.lost_bytes > 0 &&
+    `${pool.name} has ${formatSize(pool.lost_bytes)} that cannot be read`)],
   ["critical", "Data damaged", ({ pools }) => pools.map((pool) =>
     pool.lost_row_count > 0 && `${pool.name} has ${pool.lost_row_count} unrepairable rows`)],
   ["critical", "Data unprotected", ({ pools }) => pools.map((pool) => pool.unprotected_bytes > 0 &&
