@@ -96,7 +96,8 @@ Task<Result<std::string>> Checkpointer::write_generation(const Generation& gener
                                                          bool is_retry) {
   const JournalRing& ring = dependencies_.state.get_ring();
   CheckpointBatch batch = generation.index.make_batch(ring);
-  batch.metadata = view_as_bytes(generation.metadata);
+  const std::string metadata = generation.metadata.concatenate();
+  batch.metadata = view_as_bytes(metadata);
   batch.priority = priority_.choose_priority(ring);
   if (is_retry) co_await clear_damaged_blocks(batch);
   const Bytes assembled_blocks = co_await assemble_partial_blocks(batch);

@@ -49,7 +49,7 @@ void replay_and_checkpoint(PoolState& state) {
     const JournalPosition end = state.get_generations().front().end;
     PAIRSTORE_CHECK(state.release_checkpoint(end));
   }
-  const std::string metadata = state.get_checkpoint_metadata();
+  const std::string metadata = state.encode_checkpoint_metadata();
   PAIRSTORE_CHECK(state.load_checkpoint(view_as_bytes(metadata)));
 }
 

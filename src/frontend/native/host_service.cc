@@ -6,8 +6,12 @@ namespace {
 // Frees the connection slots and buffers of hosts that have vanished or do not read.
 constexpr int kSilentTimeoutsBeforeClose = 30;
 
-void send_reply_frame(Connection& connection, const HostRequest& request,
-                      const Result<ByteSpan>& result, Lsn committed_lsn) {
+void send_reply_frame(Connection& connection, const HostRequest& request, Result<ByteSpan> result,
+                      Lsn committed_lsn) {
+  if (result && result->size() > kMaxFrameBodySize - sizeof(HostReply)) {
+    result = make_error(ErrorCode::kLimitExceeded, "the reply has {} bytes, but a frame holds {}",
+                        result->size(), kMaxFrameBodySize);
+  }
   const HostReply reply{.client_id = request.client_id,
                         .sequence_number = request.sequence_number,
                         .committed_lsn = committed_lsn,

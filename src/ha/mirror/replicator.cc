@@ -237,11 +237,11 @@ void Replicator::connect_mirror(bool is_continuation) {
   start.set_is_continuation(is_continuation);
   *start.mutable_start() = encode_position(is_continuation ? ring_.get_head() : ring_.get_tail());
   start.set_feature_level(feature_level_);
-  const ByteSpan metadata =
-      is_continuation ? ByteSpan() : view_as_bytes(node_.replica.state.get_checkpoint_metadata());
-  mirror_ =
-      std::make_unique<MirrorSender>(ring_, node_.partner.connect_to_partner(Service::kMirror),
-                                     start, metadata, [this] { handle_mirror_change(); });
+  const std::string metadata =
+      is_continuation ? "" : node_.replica.state.encode_checkpoint_metadata();
+  mirror_ = std::make_unique<MirrorSender>(
+      ring_, node_.partner.connect_to_partner(Service::kMirror), start, view_as_bytes(metadata),
+      [this] { handle_mirror_change(); });
 }
 
 void Replicator::handle_mirror_change() {

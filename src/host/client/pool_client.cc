@@ -81,9 +81,20 @@ class SessionClient final : public PoolClient {
   Task<Result<proto::QueryResult>> query_volumes(std::string volume_name) override {
     proto::Query query;
     query.set_volume_name(volume_name);
-    const auto reply = co_await exchange_message(HostOpcode::kQuery, query.SerializeAsString(),
-                                                 Purpose::kSessionlessQuery);
-    co_return parse_reply<proto::QueryResult>(reply);
+    query.set_first_name("");
+    proto::QueryResult result;
+    while (true) {
+      const auto reply = co_await exchange_message(HostOpcode::kQuery, query.SerializeAsString(),
+                                                   Purpose::kSessionlessQuery);
+      Result<proto::QueryResult> page = parse_reply<proto::QueryResult>(reply);
+      if (!page) co_return page;
+      const bool is_last = page->next_name() <= query.first_name();
+      // A command that expects the first page's generation fails if a later page had another.
+      if (!query.first_name().empty()) page->clear_catalog_generation();
+      query.set_first_name(std::exchange(*page->mutable_next_name(), ""));
+      result.MergeFrom(*page);
+      if (is_last) co_return result;
+    }
   }
 
   Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery query) override {

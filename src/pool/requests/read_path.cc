@@ -2,6 +2,7 @@
 
 #include "pool/moves/move_queries.h"
 #include "pool/requests/allocation_map.h"
+#include "pool/requests/query_page.h"
 #include "pool/sector_reader.h"
 #include "protocol/frame.h"
 #include "protocol/host_rules.h"
@@ -57,16 +58,28 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
   const bool is_administrator = context.credential_id == kAdministratorCredentialId;
   proto::QueryResult result;
   result.set_catalog_generation(state_.get_catalog().get_generation());
+  Status status;
   if (is_administrator && query->volume_name() == kHostRecordSelector) {
-    for (const auto& [name, host] : access.get_hosts().get_records()) *result.add_hosts() = host;
+    std::vector<std::reference_wrapper<const proto::HostRecord>> hosts;
+    for (const auto& [name, host] : access.get_hosts().get_records()) hosts.emplace_back(host);
+    const auto add_host = [&](const proto::HostRecord& host) {
+      return (*result.add_hosts() = host).ByteSizeLong();
+    };
+    status = fill_query_page(*query, std::move(hosts), add_host, result);
   } else {
     const auto volumes =
         is_administrator
             ? state_.get_catalog().select_volumes(query->volume_name())
             : access.select_mapped_volumes(context.credential_id, query->volume_name());
-    for (const Volume& volume : volumes) {
-      *result.add_volumes() = describe_volume(volume, context.credential_id);
-    }
+    const auto add_volume = [&](const Volume& volume) {
+      return (*result.add_volumes() = describe_volume(volume, context.credential_id))
+          .ByteSizeLong();
+    };
+    status = fill_query_page(*query, volumes, add_volume, result);
+  }
+  if (!status) {
+    replies_.send_read_reply(context, forward_error(status), state_.get_read_barrier_offset());
+    return;
   }
   if (is_administrator || !query->volume_name().empty()) {
     add_moving_names(state_, query->volume_name(), result);

@@ -33,7 +33,8 @@ Status PoolState::load_checkpoint(ByteSpan metadata) {
   imports_.load(*message);
   generations_.clear();
   generations_.push_back({.begin_offset = ring_.get_tail().offset});
-  checkpoint_metadata_ = view_as_text(metadata);
+  checkpoint_metadata_ = {.shared_part = std::make_shared<std::string>(view_as_text(metadata))};
+  shared_metadata_.reset();
   allocation_bytes_ = 0;
   read_barrier_offset_ = 0;
   ++metadata_version_;
@@ -100,6 +101,8 @@ Status PoolState::apply_block_record(const Record& record) {
   if (!catalog_.check_write_range(header.volume_id, header.volume_offset, header.length)) {
     return make_malformed_record_error(record);
   }
+  if (access_.get_claims().is_new_writer(header.volume_id, header.client_id))
+    shared_metadata_.reset();
   access_.record_write(header.client_id, header.volume_id);
   Generation& generation = generations_.back();
   const uint64_t first_sector = header.volume_offset / kSectorSize;
@@ -118,6 +121,7 @@ Status PoolState::apply_block_record(const Record& record) {
 Status PoolState::apply_command(const Record& record) {
   const auto command = parse_message<proto::JournalCommand>(record.payload);
   if (!command) return make_malformed_record_error(record);
+  shared_metadata_.reset();
   switch (command->operation_case()) {
     case proto::JournalCommand::kHostCommand:
       ++metadata_version_;
@@ -251,15 +255,19 @@ void PoolState::close_session(ClientId client_id, bool keeps_claims) {
 }
 
 void PoolState::seal_generation(const JournalPosition& end) {
-  proto::PoolMetadata metadata;
-  metadata.set_format_version(kMetadataFormatVersion);
-  catalog_.save(metadata);
-  sessions_.save(metadata);
-  access_.save(*metadata.mutable_access());
-  exports_.save(metadata);
-  imports_.save(metadata);
+  if (!shared_metadata_) {
+    proto::PoolMetadata metadata;
+    metadata.set_format_version(kMetadataFormatVersion);
+    catalog_.save(metadata);
+    access_.save(*metadata.mutable_access());
+    exports_.save(metadata);
+    imports_.save(metadata);
+    shared_metadata_ = std::make_shared<std::string>(metadata.SerializeAsString());
+  }
+  proto::PoolMetadata sessions;
+  sessions_.save(sessions);
   generations_.back().end = end;
-  generations_.back().metadata = metadata.SerializeAsString();
+  generations_.back().metadata = {shared_metadata_, sessions.SerializeAsString()};
   generations_.push_back({.begin_offset = end.offset});
 }
 

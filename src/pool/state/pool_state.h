@@ -11,6 +11,15 @@
 
 namespace pairstore {
 
+// A proto::PoolMetadata in two parts, since concatenating encodings merges their messages.
+struct EncodedMetadata {
+  [[nodiscard]] std::string concatenate() const { return *shared_part + session_part; }
+
+  // Everything but the sessions. Generations share it until a record changes it.
+  std::shared_ptr<const std::string> shared_part = std::make_shared<std::string>();
+  std::string session_part;
+};
+
 // The records between two boundaries.
 struct Generation {
   IndexGeneration index;
@@ -19,7 +28,7 @@ struct Generation {
   bool has_records = false;
   // The boundary that seals the generation sets end and metadata.
   JournalPosition end;
-  std::string metadata;
+  EncodedMetadata metadata;
 };
 
 // What the live records of a journal ring add to the last checkpoint. It is a deterministic
@@ -52,7 +61,9 @@ class PoolState {
   [[nodiscard]] const ImportTable& get_imports() const { return imports_; }
   // Oldest first. The last one is open, and the others are sealed.
   [[nodiscard]] const std::deque<Generation>& get_generations() const { return generations_; }
-  [[nodiscard]] const std::string& get_checkpoint_metadata() const { return checkpoint_metadata_; }
+  [[nodiscard]] std::string encode_checkpoint_metadata() const {
+    return checkpoint_metadata_.concatenate();
+  }
   // The pool space reserved by all live records.
   [[nodiscard]] uint64_t get_allocation_bytes() const { return allocation_bytes_; }
   // The end of the last record that can affect a read other than by supplying its data.
@@ -81,7 +92,9 @@ class PoolState {
   ExportTable exports_{catalog_, access_};
   ImportTable imports_{catalog_, access_};
   std::deque<Generation> generations_{1};
-  std::string checkpoint_metadata_;
+  EncodedMetadata checkpoint_metadata_;
+  // The last boundary's shared part. Null if a record may have changed it since.
+  std::shared_ptr<const std::string> shared_metadata_;
   uint64_t allocation_bytes_ = 0;
   uint64_t read_barrier_offset_ = 0;
   uint64_t metadata_version_ = 0;
