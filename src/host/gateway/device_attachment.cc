@@ -99,7 +99,9 @@ Status DeviceAttachment::release_device() {
 
 bool DeviceAttachment::detach_unused_device() {
   backend_ = device_.read_backend().value_or("");
-  return detach_on_last_close() && !is_attached();
+  Status status = device_.abort_partition_scan(backend_);
+  if (status && is_attached()) status = detach_on_last_close();
+  return status && !is_attached();
 }
 
 Status DeviceAttachment::detach_on_last_close() const {

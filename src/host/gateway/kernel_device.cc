@@ -10,6 +10,7 @@
 #include <charconv>
 #include <filesystem>
 #include <fstream>
+#include <future>
 
 #include "runtime/linux/errno_error.h"
 
@@ -22,6 +23,7 @@ constexpr std::chrono::seconds kDeadConnectionTimeout = std::chrono::years(100);
 // The driver resends a request of a dead connection only when the request's timer expires, by
 // default after 30 s. It also logs each expiry, so this exceeds the longest takeover.
 constexpr std::chrono::milliseconds kResendInterval(3000);
+constexpr std::chrono::seconds kOpenTimeout(2);
 
 // libnl fails to add an attribute only if the message is full. Ours are far below its 4 KiB.
 void add_socket_attribute(nl_msg* message, const ExportConnection& connection) {
@@ -129,6 +131,14 @@ Status KernelDevice::disconnect_on_last_close(const std::string& backend) const 
   return send_command(NBD_CMD_RECONFIGURE, backend, [](nl_msg* message) {
     nla_put_u64(message, NBD_ATTR_CLIENT_FLAGS, NBD_CFLAG_DISCONNECT_ON_CLOSE);
   });
+}
+
+Status KernelDevice::abort_partition_scan(const std::string& backend) const {
+  const auto opening = std::async(std::launch::async, [this] {
+    const FileDescriptor descriptor(open(get_path().c_str(), O_RDONLY | O_CLOEXEC));
+  });
+  if (opening.wait_for(kOpenTimeout) == std::future_status::ready) return {};
+  return send_command(NBD_CMD_DISCONNECT, backend, [](nl_msg* /*message*/) {});
 }
 
 bool KernelDevice::wait_for_dead_connection(std::chrono::milliseconds timeout) const {

@@ -36,6 +36,9 @@ class KernelDevice {
   [[nodiscard]] Status set_size(const std::string& backend, uint64_t size_bytes) const;
   // Takes effect at once if no process or file system has the device open.
   [[nodiscard]] Status disconnect_on_last_close(const std::string& backend) const;
+  // For a device without a connection, whose first open waits in a partition scan. If an open does
+  // not return, the device is disconnected, which ends the scan.
+  [[nodiscard]] Status abort_partition_scan(const std::string& backend) const;
   // Returns whether a connection of any NBD device has died since the last call.
   [[nodiscard]] bool wait_for_dead_connection(std::chrono::milliseconds timeout) const;
 
