@@ -60,7 +60,7 @@ class RequestWindow {
   Request* issue_request(ClientId client_id, bool is_session_ready);
   // Returns nullptr if the request that reply answers is finished or unknown.
   Request* find_request(const HostReply& reply);
-  // These two invalidate request. The second has it issued again under a new request ID.
+  // Finishing and reissuing invalidate request. A reissued one gets a new request ID.
   void finish_request(Request& request, Status status);
   void reissue_request(Request& request);
   // Invalidates request, which the pool has refused with kDeferred. It and the volume's later

@@ -34,7 +34,7 @@ class ClientThread {
     return future.get();
   }
 
-  // These two are for the event loop's thread only.
+  // get_client() and retain_task() are for the event loop's thread only.
   ClusterClient& get_client() { return client_; }
   void retain_task(Task<> task) { tasks_.add_task(std::move(task)); }
 

@@ -289,7 +289,7 @@ void AccessControl::require_remap() {
 void AccessControl::detach_administrator_writers() {
   for (const auto& [volume_name, volume] : catalog_.get_volumes()) {
     for (const std::string& name : claims_.list_writers(volume.id())) {
-      if (get_writer_host(name) == kAdministratorHostName) claims_.fence_clients(volume.id(), name);
+      if (get_writer_host(name) == kAdministratorHostName) claims_.remove_writer(volume.id(), name);
     }
   }
 }

@@ -72,6 +72,8 @@ class WriterClaims {
   // Fences the clients that the writer has now, and detaches it. Later ones are unaffected.
   void fence_clients(VolumeId volume_id, const std::string& writer_name,
                      ClientId exempt_client_id = 0);
+  // Detaches the writer without fencing it. Requires that the volume has had a writer.
+  void remove_writer(VolumeId volume_id, const std::string& writer_name);
   // writer_name can also be a host or a machine, which selects all its writers.
   Status lift_fences(const Volume& volume, std::string_view writer_name);
   // Requires that no client of the host can open a session any longer.
@@ -109,7 +111,6 @@ class WriterClaims {
   void fence_writer(VolumeId volume_id, const std::string& writer_name,
                     ClientId exempt_client_id = 0);
   void take_claim_by_force(VolumeId volume_id, const WriterSession& writer);
-  void remove_writer(VolumeId volume_id, const std::string& writer_name);
 
   const VolumeCatalog& catalog_;
   const SessionTable& sessions_;
