@@ -36,6 +36,12 @@ struct Settings {
     bool sync = true;
   } journal;
 
+  struct Shelf {
+    // Whether a data disk gets all its space when it is created or grown. Otherwise its file is
+    // sparse, and a full file system blocks the pool's checkpoints.
+    bool preallocate = true;
+  } shelf;
+
   struct Takeover {
     StaleMirrorPolicy on_stale_mirror = StaleMirrorPolicy::kOffline;
   } takeover;

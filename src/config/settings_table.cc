@@ -93,6 +93,7 @@ std::vector<Setting> bind_settings(Settings& settings) {
       bind_duration("watchdog.reset_timeout", settings.watchdog.reset_timeout),
       bind_duration("watchdog.keepalive_interval", settings.watchdog.keepalive_interval),
       bind_boolean("journal.sync", settings.journal.sync),
+      bind_boolean("shelf.preallocate", settings.shelf.preallocate),
       bind_enum("takeover.on_stale_mirror", settings.takeover.on_stale_mirror,
                 {"offline", "recover"}),
       bind_boolean("giveback.automatic", settings.giveback.automatic),

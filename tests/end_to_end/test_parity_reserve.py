@@ -104,3 +104,19 @@ def test_empty_disks_get_the_size_of_a_grown_pool(unstarted_cluster):
     wait_for_redundancy(cluster)
     cluster.run_dev("kill", SHELVES[1])
     assert has_contents(cluster, "db", contents)
+
+
+def test_disks_are_preallocated_when_they_are_created_or_grown(unstarted_cluster):
+    def list_sparse_disks():
+        return [path for path in cluster.directory.glob("*/*-data*.disk")
+                if path.stat().st_blocks * 512 < path.stat().st_size]
+
+    cluster = unstarted_cluster.start(pool_size="32M", journal_size="8M")
+    cluster.stop()
+    assert len(list_sparse_disks()) == 12
+    list_sparse_disks()[0].unlink()
+    cluster.run_dev("up", "--set", "shelf.preallocate=true")
+    wait_for_redundancy(cluster)
+    assert len(list_sparse_disks()) == 11
+    cluster.run("disk", "grow")
+    assert list_sparse_disks() == []

@@ -18,6 +18,8 @@ ShelfDiskConfig make_disk_config(const PoolLocator& pool, size_t shelf_index, ui
         .shelf_name = shelf.name,
         .disk_index = disk_index,
         .size_bytes = size_bytes,
+        .allocation = pool.get_settings().shelf.preallocate ? DiskAllocation::kReserved
+                                                            : DiskAllocation::kSparse,
         .stall_timeout = pool.get_settings().detection.shelf_timeout};
   };
   if (disk_index == kMailboxDiskIndex) return make_config("mailbox", kMailboxDiskSize);
