@@ -19,6 +19,22 @@ Status make_starting_error() {
   return make_error(ErrorCode::kUnavailable, "the controller is starting");
 }
 
+// A journal of release 0.1.0 does not name its controller, but the record may show whose it is.
+Result<proto::MailboxRecord> check_journal_controller(const NodeContext& node,
+                                                      proto::MailboxRecord record) {
+  const JournalRegion& journal = node.replica.journal;
+  const uint64_t partner_journal_id = record.current_owner() == node.get_name()
+                                          ? record.partner_journal_id()
+                                          : record.owner_journal_id();
+  if (journal.has_controller_name() || journal.get_journal_id() != partner_journal_id) {
+    return record;
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} has the journal of another controller, {}; check the directories in the "
+                    "cluster file, or move the file away to start with an empty journal",
+                    node.get_name(), node.get_partner_name());
+}
+
 }  // namespace
 
 Standby::Standby(const NodeContext& node, Callback<> on_change)
@@ -42,6 +58,7 @@ Task<> Standby::poll_mailbox() {
     receiver.swap(waiting_receiver_);
 
   Result<proto::MailboxRecord> record = co_await reader_.read_record();
+  if (record) record = check_journal_controller(node_, std::move(*record));
   if (!record) {
     readiness_ = mailbox_status_ = forward_error(record);
     if (receiver) receiver->refuse(record.error());

@@ -41,6 +41,7 @@ class JournalRegion {
   // controller's name only from set_journal_id() or record_ownership().
   void set_journal_id(uint64_t journal_id);
   void record_ownership(const Uuid& pool_uuid);
+  [[nodiscard]] bool has_controller_name() const { return get_header().controller_name_crc != 0; }
   // An earlier ID whose committed records the ring still holds, or 0.
   [[nodiscard]] uint64_t get_retained_journal_id() const {
     return get_header().retained_journal_id;

@@ -71,7 +71,7 @@ def restore_files(cluster, paths):
 
 
 def start_without_waiting(cluster):
-    cluster.run_dev("up", "--timeout", "1s", expected_status=None)
+    return cluster.run_dev("up", "--timeout", "1s", expected_status=None)
 
 
 def wait_for_status_text(cluster, pattern):
@@ -199,10 +199,12 @@ def test_exchanged_controller_tables_and_a_renamed_pair_are_harmless(stopped):
     expect_intact_pool(stopped)
 
 
-def test_exchanged_journals_lose_nothing(stopped):
+def test_exchanged_journals_are_refused(stopped):
     paths = [stopped.directory / name / "journal" for name in CONTROLLERS]
     exchange_files(*paths)
-    start_without_waiting(stopped)
+    result = start_without_waiting(stopped)
+    if "journal of another controller" not in result.stderr:
+        wait_for_status_text(stopped, "journal of another controller")
     stopped.stop()
     exchange_files(*paths)
     expect_intact_pool(stopped)
