@@ -57,5 +57,5 @@ def fill_volume(cluster: Cluster, volume: str, contents: bytes) -> None:
     with Gateway(cluster, [volume]) as gateway:
         write_contents(gateway.connect(volume), contents)
     # With journal.sync, the padding of the last block stays in the journal.
-    wait_until(lambda: cluster.get_pools("pair0-a")[0]["journal_used_bytes"] <= 4096,
+    wait_until(lambda: int(cluster.get_pools("pair0-a")[0]["journal_used_bytes"]) <= 4096,
                "the journal of pair0-a is checkpointed")
