@@ -49,3 +49,12 @@ above it. The key file's rename was not synced at all. Each now syncs every ance
 
 The model passes 17 million states with three epochs and three faults. Without the wait for the log it
 loses a write, and without the earlier parts it reports a gap.
+
+The pause was measured only on an overloaded VM (load average 60 to 90 on 32 CPUs), with an unoptimized build,
+all files in `/dev/shm`, polling, and 60,000 writes/s. These are ranges of three trials. Noise dominates
+them.
+
+| `journal.sync` | Kill (ms) | Planned takeover (ms) |
+|---|---|---|
+| `false` | 88 to 152 | 40 to 56 |
+| `true` | 54 to 67 | 54 to 157 |

@@ -84,8 +84,8 @@ std::optional<TakeoverRequest> Standby::decide_takeover() {
   const bool is_retry = takeover_error_ && mailbox_status_ &&
                         check_takeover_allowed(node_, record_, {}) && check_shelves(record_);
   if (!readiness_ && !is_retry) return std::nullopt;
-  auto reason = record_.current_owner() == node_.get_name() ? find_reason_as_owner()
-                                                            : find_reason_as_partner();
+  auto reason =
+      record_.current_owner() == node_.get_name() ? decide_as_owner() : find_reason_as_partner();
   if (!reason) return std::nullopt;
   return TakeoverRequest{.reason = std::move(*reason),
                          .observed_epoch = record_.epoch(),
@@ -216,7 +216,7 @@ Task<Status> Standby::evaluate_readiness(const proto::MailboxRecord& record) {
   co_return intact ? check_journal_complete(node_, record) : intact;
 }
 
-std::optional<std::string> Standby::find_reason_as_owner() {
+std::optional<std::string> Standby::decide_as_owner() {
   if (record_.mirror_state() == proto::MIRROR_STATE_IN_SYNC && !node_.partner.get_alert()) {
     const TimePoint now = node_.runtime.get_time();
     if (!deferral_deadline_) deferral_deadline_ = now + node_.get_settings().detection.peer_timeout;

@@ -38,7 +38,8 @@ class Standby {
   [[nodiscard]] const Status& get_mailbox_status() const { return mailbox_status_; }
   // Fails with the reason why this controller could not take the pool without an operator.
   [[nodiscard]] const Status& get_readiness() const { return readiness_; }
-  // The same, or else the reason why it could commit no write afterwards. Empty if there is none.
+  // Returns the readiness error, or else why this controller could commit no write after a
+  // takeover. Empty if there is neither.
   [[nodiscard]] std::string describe_obstacle() const;
   // Describes the evidence that the partner does not serve the pool, if there is any.
   [[nodiscard]] std::optional<std::string_view> find_partner_failure() const;
@@ -48,7 +49,7 @@ class Standby {
   void accept_mirror(std::unique_ptr<MirrorReceiver> receiver, const proto::MailboxRecord& record);
   [[nodiscard]] Status check_shelves(const proto::MailboxRecord& record) const;
   Task<Status> evaluate_readiness(const proto::MailboxRecord& record);
-  [[nodiscard]] std::optional<std::string> find_reason_as_owner();
+  [[nodiscard]] std::optional<std::string> decide_as_owner();
   [[nodiscard]] std::optional<std::string> find_reason_as_partner() const;
   [[nodiscard]] bool is_owner_hung() const;
   [[nodiscard]] Duration get_detection_time() const;

@@ -96,9 +96,9 @@ void PartnerMonitor::request_test_alert() {
 
 void PartnerMonitor::handle_tick() {
   const Settings::Detection& detection = settings_.detection;
-  for (InactivityTimer* silence :
+  for (InactivityTimer* inactivity :
        {&outgoing_inactivity_, &incoming_inactivity_, &watchdog_inactivity_}) {
-    silence->add_tick(detection.heartbeat_interval);
+    inactivity->add_tick(detection.heartbeat_interval);
   }
   // A new connection works as soon as a partition heals. TCP's retransmission can take minutes.
   if (outgoing_inactivity_.has_exceeded(detection.peer_timeout)) outgoing_connection_.reset();

@@ -13,8 +13,8 @@ proto::Reservation assign_next_epoch(proto::Reservation reservation, const Shelf
   return reservation;
 }
 
-bool is_same_session(const std::optional<proto::ShelfState>& first,
-                     const std::optional<proto::ShelfState>& second) {
+bool is_same_shelf_session(const std::optional<proto::ShelfState>& first,
+                           const std::optional<proto::ShelfState>& second) {
   return first && second && first->session_token() == second->session_token();
 }
 
@@ -78,7 +78,7 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
   }
   for (size_t index = 0; index < kShelfCount; ++index) {
     if (quorum->voters[index] &&
-        is_same_session(states[index], reservation_.get_shelf_state(index))) {
+        is_same_shelf_session(states[index], reservation_.get_shelf_state(index))) {
       reservation_.grant_vote(index);
     }
     handle_shelf_change(index);

@@ -93,9 +93,17 @@ void MirrorSender::send_append(ByteSpan bytes) {
 
 void MirrorSender::handle_frame(FrameType type, ByteSpan body) {
   const auto ack = consume_struct<MirrorAck>(body);
-  if (type != FrameType::kMirrorAck || !ack || ack->head_offset < acknowledged_offset_ ||
-      ack->head_offset > sent_offset_ || ack->check_id > sent_check_id_) {
-    fail({.code = ErrorCode::kProtocolError, .message = "malformed mirror acknowledgement"});
+  if (type != FrameType::kMirrorAck || !ack) {
+    fail(make_malformed_frame_error(type));
+    return;
+  }
+  if (ack->head_offset < acknowledged_offset_ || ack->head_offset > sent_offset_ ||
+      ack->check_id > sent_check_id_) {
+    fail({.code = ErrorCode::kProtocolError,
+          .message = fmt::format("mirror acknowledgement has offset {} and check ID {}, expected "
+                                 "an offset from {} to {} and a check ID up to {}",
+                                 ack->head_offset, ack->check_id, acknowledged_offset_,
+                                 sent_offset_, sent_check_id_)});
     return;
   }
   inactivity_.record_activity();
