@@ -82,9 +82,9 @@ TEST_F(SpaceTest, FullPoolCanBeOverwrittenManyTimesAlsoAfterATakeover) {
 
 TEST_F(SpaceTest, OverwritesContinueWhileANeighbourIsRefused) {
   ASSERT_EQ(write_database(), kOk);
-  std::vector<Task<Status>> writes;
-  for (int count = 0; count < 16; ++count) {
-    writes.push_back(write_volume(client_, database_id_, 0, Bytes(kDatabaseSize, std::byte{2})));
+  std::vector<Task<Status>> writes(16);
+  for (Task<Status>& write : writes) {
+    write = write_volume(client_, database_id_, 0, Bytes(kDatabaseSize, std::byte{2}));
   }
   EXPECT_EQ(fill_pool(), kSpaceCapacity - kDatabaseSize);
   for (Task<Status>& write : writes) EXPECT_TRUE(world_.run_task(std::move(write)));
