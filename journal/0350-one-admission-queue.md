@@ -36,3 +36,14 @@ one volume would win every turn.
 
 The gateway had the same two faults. Its memory limit was per thread, and is now also shared out per
 volume. It kept the requests of a closed NBD connection, and now drops those that it has not sent.
+
+## Speed
+
+`pairstore bench --duration 4s` on a default local pair, before and after the commit that merged the
+queues, alternating. Both are clang `-O1` builds, on 32 cores at a load average of about 55 from other work.
+
+| Run | Writes/s before | Writes/s after | Controllers' user CPU per write before | After |
+|---|---|---|---|---|
+| 1 | 201,000 | 205,000 | 8.6 µs | 8.7 µs |
+| 2 | 183,000 | 177,000 | 9.1 µs | 9.1 µs |
+| 3 | 183,000 | 191,000 | 8.7 µs | 8.9 µs |

@@ -50,8 +50,11 @@ void ReadPath::handle_map_allocation(const RequestContext& context) {
 void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
   const auto query = parse_message<proto::Query>(payload);
   if (!query) {
-    replies_.send_read_reply(context, make_error(ErrorCode::kInvalidArgument, "malformed Query"),
-                             0);
+    replies_.send_read_reply(
+        context,
+        make_error(ErrorCode::kInvalidArgument, "the payload of {} bytes is not a Query message",
+                   payload.size()),
+        0);
     return;
   }
   const AccessControl& access = state_.get_access();
