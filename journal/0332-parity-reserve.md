@@ -19,7 +19,8 @@ needs at full width. Such a pool never plans a full-width segment while a shelf 
 
 The 80% limit of 0200 suggests that 25% would do for 4+2. That saves 6% of the disks, but rests on one workload, and was not
 tried. A test fills pools with 1, 2, 3, 4 and 8 disks per shelf to their allocation limit, and overwrites them twice
-with a shelf down, with takeovers. At 8, 32 and 64 MiB no data lacked parity.
+with a shelf down, with takeovers. At 8, 32 and 64 MiB no data lacked parity. Nor did any in real clusters with a full
+768 MiB pool at 2+1 and 4+2, overwritten once in random 16 KiB writes.
 
 ## Growing
 

@@ -19,7 +19,7 @@ inline constexpr uint32_t kMaxDiskTransferSize = 1 * kMiB;
 inline constexpr uint32_t kMaxMailboxRecordSize = 60 * kKiB;
 
 enum class ShelfOpcode : uint16_t {
-  // These three need no reservation.
+  // kKeepalive, kInspect and kReserve need no reservation.
   kKeepalive = 1,  // Answered at once, without disk I/O.
   kInspect = 2,    // Answered with proto::ShelfState.
   // proto::Reservation, answered with proto::ShelfState. Succeeds for a higher epoch, or for the
@@ -28,7 +28,7 @@ enum class ShelfOpcode : uint16_t {
   // kFailedPrecondition, and writes nothing, if the disks do not match expected_identity.
   kReserve = 3,
 
-  // These fail with kReservationConflict unless epoch is the reserved one, and then with
+  // Opcodes 4 to 9 fail with kReservationConflict unless epoch is the reserved one, and then with
   // kSessionExpired unless session_token is the latest. A shelf restart invalidates the token. So a
   // write that a controller has abandoned cannot land after it has reserved again.
   kCheckReservation = 4,  // Increments ShelfState.heartbeat_count, without disk I/O.

@@ -127,7 +127,11 @@ void ShelfClient::handle_frame(Channel& channel, FrameType type, ByteSpan body) 
   const auto reply = consume_struct<ShelfReply>(body);
   if (type != FrameType::kShelfReply || !reply ||
       !channel.pending_requests.contains(reply->request_id)) {
-    disconnect({.code = ErrorCode::kProtocolError, .message = "malformed shelf reply"});
+    disconnect(
+        make_error(ErrorCode::kProtocolError,
+                   "frame of type {} with request ID {} is not the reply to an outstanding request",
+                   std::to_underlying(type), reply ? reply->request_id : 0)
+            .error());
     return;
   }
   highest_epoch_ = std::max(highest_epoch_, reply->reserved_epoch);
@@ -157,13 +161,13 @@ void ShelfClient::handle_tick() {
     return;
   }
   for (Channel& channel : channels_) {
-    InactivityTimer& silence = channel.oldest_request_inactivity;
-    silence.add_tick(settings_.heartbeat_interval);
+    InactivityTimer& inactivity = channel.oldest_request_inactivity;
+    inactivity.add_tick(settings_.heartbeat_interval);
     if (channel.pending_requests.empty()) {
-      if (silence.has_exceeded(settings_.shelf_timeout / 2)) {
+      if (inactivity.has_exceeded(settings_.shelf_timeout / 2)) {
         send_on_channel(channel, {.opcode = ShelfOpcode::kKeepalive}, {}, nullptr);
       }
-    } else if (silence.has_exceeded(settings_.shelf_timeout)) {
+    } else if (inactivity.has_exceeded(settings_.shelf_timeout)) {
       record_probe("shelf_client.timeout");
       disconnect(make_error(ErrorCode::kTimeout, "no reply within detection.shelf_timeout ({} ms)",
                             to_milliseconds(settings_.shelf_timeout))

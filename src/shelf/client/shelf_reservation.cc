@@ -93,7 +93,10 @@ void ShelfReservation::handle_reserve_reply(size_t shelf_index, const Result<Byt
   }
   auto state = parse_message<proto::ShelfState>(*reply);
   if (!state) {
-    fail_shelf(shelf_index, {.code = ErrorCode::kProtocolError, .message = "malformed ShelfState"});
+    fail_shelf(shelf_index,
+               make_error(ErrorCode::kProtocolError,
+                          "the reserve reply of {} bytes is not a ShelfState", reply->size())
+                   .error());
     return;
   }
   // A shelf of release 0.1.0 accepts every reservation.

@@ -21,8 +21,8 @@ class DiskSet {
   Status open_disks(const PoolLocator& pool, size_t shelf_index);
 
   // Loads what is not loaded yet and undoes a failed write to the mailbox disk. On success the
-  // reservation and the record in memory are the durable ones, which the next three methods
-  // require.
+  // reservation and the record in memory are the durable ones, which get_state(), reserve_disks()
+  // and write_mailbox() require.
   Task<Status> recover_state();
   // Without the session token.
   [[nodiscard]] proto::ShelfState get_state() const;

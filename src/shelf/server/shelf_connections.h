@@ -51,7 +51,7 @@ class ShelfConnections {
   void send_reply(const ReceivedShelfRequest& request, Epoch reserved_epoch,
                   const Result<ByteSpan>& result);
 
-  // These two require an open connection.
+  // get_outstanding_count() and close_connection() require an open connection.
   [[nodiscard]] size_t get_outstanding_count(uint64_t connection_id) const;
   void close_connection(uint64_t connection_id, Error error);
 

@@ -127,7 +127,7 @@ void DiskQueue::record_start() {
 
 void DiskQueue::record_completion(bool is_success) {
   --operation_count_;
-  if (is_success) latencies_.silences.add_sample(inactivity_);
+  if (is_success) latencies_.inactive_periods.add_sample(inactivity_);
   inactivity_ = {};
 }
 

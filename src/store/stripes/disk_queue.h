@@ -19,7 +19,7 @@ inline constexpr Duration kMinReadTimeout = 4 * kTickInterval;
 // Measured over all disks of a pool, so that each disk is judged relative to the others.
 struct DiskLatencies {
   LatencyEstimator reads{kMinReadTimeout};
-  StallTimeout silences;
+  StallTimeout inactive_periods;
 };
 
 // The I/O path to one disk. It bounds the outstanding reads, orders overlapping writes, and

@@ -16,7 +16,7 @@ constexpr int kShelfTimeoutsPerSuspension = 5;
 DiskTable::DiskTable(StoreEnvironment& environment, Callback<> on_health_change)
     : environment_(environment),
       on_health_change_(std::move(on_health_change)),
-      latencies_{.silences = StallTimeout(environment.runtime)},
+      latencies_{.inactive_periods = StallTimeout(environment.runtime)},
       suspension_timer_(environment.runtime.create_timer([this] {
         end_suspensions();
         on_health_change_();
@@ -143,29 +143,30 @@ bool DiskTable::has_write_quorum(const DiskMask& disks) const {
 void DiskTable::handle_tick(size_t disk_index) {
   Disk& disk = *disks_[disk_index];
   if (disk.queue.get_write_error_count() >= kMaxWriteErrorCount) suspend_disk(disk_index);
-  const Duration silence = disk.queue.get_inactivity();
-  if (disk.is_stalled && silence < kProbeDelay) {
+  const Duration inactivity = disk.queue.get_inactivity();
+  if (disk.is_stalled && inactivity < kProbeDelay) {
     record_probe("stripes.stalled_disk_answers");
     disk.is_stalled = false;
     on_health_change_();
-  } else if (silence >= kProbeDelay && disk.is_usable()) {
+  } else if (inactivity >= kProbeDelay && disk.is_usable()) {
     const size_t shelf_index = get_disk_address(disk_index).shelf_index;
     for (size_t index = shelf_index; index < disks_.size(); index += kShelfCount) {
       if (disks_[index]->is_usable()) disks_[index]->queue.send_probe();
     }
-    if (silence >= latencies_.silences.get_timeout()) mark_silent_disks_stalled(shelf_index);
+    if (inactivity >= latencies_.inactive_periods.get_timeout())
+      mark_inactive_disks_stalled(shelf_index);
   }
 }
 
-void DiskTable::mark_silent_disks_stalled(size_t shelf_index) {
-  DiskMask silent_disks;
+void DiskTable::mark_inactive_disks_stalled(size_t shelf_index) {
+  DiskMask inactive_disks;
   for (size_t index = 0; index < disks_.size(); ++index) {
-    silent_disks[index] = disks_[index]->queue.get_inactivity() >= kProbeDelay;
+    inactive_disks[index] = disks_[index]->queue.get_inactivity() >= kProbeDelay;
   }
-  if (!has_write_quorum(get_usable_disks() & ~silent_disks)) return;
+  if (!has_write_quorum(get_usable_disks() & ~inactive_disks)) return;
   record_probe("stripes.disk_stalled");
   for (size_t index = shelf_index; index < disks_.size(); index += kShelfCount) {
-    if (!silent_disks[index] || !disks_[index]->is_usable()) continue;
+    if (!inactive_disks[index] || !disks_[index]->is_usable()) continue;
     disks_[index]->is_stalled = true;
     environment_.logger.log_warning("disk {} does not answer; continuing without it",
                                     get_disk_name(index));

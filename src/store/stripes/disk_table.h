@@ -84,7 +84,7 @@ class DiskTable {
   void check_write_generation(size_t disk_index);
   void record_sync(size_t disk_index);
   void handle_tick(size_t disk_index);
-  void mark_silent_disks_stalled(size_t shelf_index);
+  void mark_inactive_disks_stalled(size_t shelf_index);
   void suspend_disk(size_t disk_index);
   void end_suspensions();
 

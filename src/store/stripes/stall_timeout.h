@@ -6,24 +6,24 @@
 
 namespace pairstore::stripes {
 
-// The silence after which a checkpoint starts again without a disk. It follows the longest recent
-// silence instead of the mean: a TCP retransmission timeout is rare among a pool's operations, and
-// can still occur during every checkpoint.
+// The inactivity after which a checkpoint starts again without a disk. It follows the longest
+// recent inactivity instead of the mean: a TCP retransmission timeout is rare among a pool's
+// operations, and can still occur during every checkpoint.
 class StallTimeout {
  public:
   explicit StallTimeout(Clock& clock) : clock_(clock) {}
 
-  // A disk has answered after this silence.
-  void add_sample(Duration silence) {
-    // A longer silence is an outage, which says nothing about the network.
-    if (silence >= kMaxTimeout || silence == Duration::zero()) return;
+  // A disk has answered after this inactivity.
+  void add_sample(Duration inactivity) {
+    // Longer inactivity is an outage, which says nothing about the network.
+    if (inactivity >= kMaxTimeout || inactivity == Duration::zero()) return;
     const TimePoint now = clock_.get_time();
     if (now - period_start_time_ >= kPeriod) {
       previous_maximum_ = get_recent_maximum();
       current_maximum_ = {};
       period_start_time_ = now;
     }
-    current_maximum_ = std::max(current_maximum_, silence);
+    current_maximum_ = std::max(current_maximum_, inactivity);
   }
 
   [[nodiscard]] Duration get_timeout() const {
