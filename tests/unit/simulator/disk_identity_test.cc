@@ -71,10 +71,13 @@ std::optional<std::string> find_log_rollback_violation(Mutation mutation) {
     SimulatedShelf& shelf = scenario.cluster.get_shelf(0);
     scenario.cut_path_to_shelf(scenario.owner, 2);
     scenario.world.run_for(3s);
+    scenario.set_checkpoints_blocked(true);  // A checkpoint's record would expose the rollback.
+    scenario.world.run_for(100ms);
     const StorageSnapshot images = copy_disk_files(shelf, "log");
     scenario.run_burst(20ms);
     scenario.erase_journal(0);
     scenario.erase_journal(1);
+    scenario.set_checkpoints_blocked(false);
     scenario.world.run_for(1s);
     scenario.cluster.get_shelf(1).kill();
     restart_with_old_files(shelf, images);
