@@ -22,7 +22,7 @@ enum class Allocation : uint8_t { kUnknown, kData, kHole };
 // True if the whole block is one range of the ring.
 bool is_contiguous(const BlockRefs& refs);
 SectorRef make_sector_ref(const JournalRing& ring, uint64_t journal_offset);
-// These two require a ref to a live record.
+// get_journal_offset() and get_sector_data() require a ref to a live record.
 uint64_t get_journal_offset(const JournalRing& ring, SectorRef ref);
 const std::byte* get_sector_data(const JournalRing& ring, SectorRef ref);
 
