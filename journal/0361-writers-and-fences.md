@@ -8,13 +8,15 @@ shared volumes had no writers, so restore and delete saw neither.
 
 ## Who is a writer
 
-For the cluster file, the unit is the gateway and not the machine: its socket path is what a VM
-reconnects to. A machine's library clients and `bench` are one writer, because the manual allows several
-processes. A gateway of release 0.1.0 already sends its machine and path in its instance name. Its
-temporary first session sends nothing, so that attach is admitted and the named one is checked.
+For the cluster file, the claim belongs to a machine. The first version gave it to one gateway, which
+broke existing tests and scripts: they attach a volume twice on one machine, as a registered host may.
+Gateways are still listed and fenced by socket path, because that is what a VM reconnects to.
 
-A killed gateway would block every other socket of its machine. A new gateway therefore replaces one
-whose socket is dead. That is safe only because entry 0360 stops the old socket's clients.
+A gateway of release 0.1.0 already sends its machine and path in its instance name. Its temporary first
+session sends nothing, so that attach is admitted and the named one is checked.
+
+A killed gateway would stay a writer for good. A new gateway of its machine therefore replaces one whose
+socket is dead. That is safe only because entry 0360 stops the old socket's clients.
 
 An orderly exit releases the claim although QEMU may still hold a write. Keeping the claim whenever a
 client is connected was rejected, because an ordinary stop would then need `--force` for a delete. The
@@ -37,4 +39,5 @@ slow. The pool refuses the sequence numbers below that of the resuming command i
 
 An accepted data loss was expected to need no rule. But the old gateway keeps running and failing, and
 its claim refused the new attachment that the manual asks for. The loss now detaches the writers that
-use the cluster file.
+use the cluster file. It also fenced their clients at first, and simulator seeds failed: that refused a
+client that followed a move into the pool afterwards and had lost nothing.

@@ -68,8 +68,7 @@ std::string get_writer_socket_path(std::string_view writer_name) {
 }
 
 bool can_share_claim(std::string_view first_name, std::string_view second_name) {
-  return first_name == second_name || first_name == get_writer_machine(second_name) ||
-         second_name == get_writer_machine(first_name);
+  return get_writer_machine(first_name) == get_writer_machine(second_name);
 }
 
 }  // namespace pairstore

@@ -1,5 +1,5 @@
-// A writer is what holds a claim and what a fence applies to. A registered host is one writer, with
-// the host's name. The administrator has several:
+// A writer is what attaches a volume and what a fence applies to. A registered host is one writer,
+// with the host's name. The administrator has several:
 //
 //   administrator@MACHINE:SOCKET   a gateway
 //   administrator@MACHINE          the other clients of a machine
@@ -30,7 +30,7 @@ std::string_view get_writer_machine(std::string_view writer_name);
 // Returns an empty path unless the writer is a gateway.
 std::string get_writer_socket_path(std::string_view writer_name);
 
-// True if both may write one unshared volume: they are one machine's, and not two gateways.
+// True if both may write one unshared volume: they belong to one host or machine.
 bool can_share_claim(std::string_view first_name, std::string_view second_name);
 
 }  // namespace pairstore

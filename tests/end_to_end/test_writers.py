@@ -11,6 +11,7 @@ import uuid
 import nbd
 import pytest
 
+from harness.bench_process import BenchProcess
 from harness.cluster import BUILD_DIRECTORY, COMMAND_TIMEOUT_SECONDS, CONTROLLERS, WATCHDOGS
 from harness.gateway import Gateway
 from harness.hosts import read_audit_records, register_host
@@ -190,7 +191,7 @@ def test_reconnecting_client_writes_only_an_unchanged_volume(cluster, cleanup, c
         cluster.wait_for_pools("pair0-a", state="online", journal_used_bytes=0)
         accept_data_loss(cluster)
     elif change == "other-writer":
-        with Gateway(cluster, ["data"]) as other:
+        with Gateway(make_machine(cluster, "h2"), ["data"]) as other:
             write_block(other, "b")
     expected_block = b"x" * BLOCK_SIZE if change == "none" else read_block(cluster)
 
@@ -226,12 +227,15 @@ def test_restore_and_delete_count_every_writer(cluster, cleanup, kind, writer_co
     cluster.run("volume", "delete", "data")
 
 
-def test_cluster_file_admits_one_gateway_at_a_time(cluster, tmp_path):
+def test_cluster_file_admits_one_machine_at_a_time(cluster, tmp_path):
     cluster.create_volume("data")
     with Gateway(cluster, ["data"]) as first:
-        assert str(first.socket_path) in get_attach_error(cluster, tmp_path / "second.sock")
-        error = make_machine(cluster, "h2").run("bench", "data", expected_status=1).stderr
-        assert str(first.socket_path) in error
+        machine = make_machine(cluster, "h2")
+        assert str(first.socket_path) in get_attach_error(machine, tmp_path / "second.sock")
+        assert str(first.socket_path) in machine.run("bench", "data", expected_status=1).stderr
+        write_block(first, "a")
+        with Gateway(cluster, ["data"]) as second:
+            write_block(second, "b")
         write_block(first, "a")
         first.process.kill()
         first.process.wait()
@@ -281,3 +285,11 @@ def test_creations_without_a_manager_have_at_most_one_winner(cluster):
                                     for index, name in enumerate(distinct_names)))
     names = [volume["name"] for volume in local.run_json("volume", "list")["volumes"]]
     assert sorted(names) == sorted(["origin", *contested_names, *distinct_names])
+
+
+def test_bench_leaves_no_writer_after_a_move(cluster):
+    cluster.create_volume("data")
+    with BenchProcess(cluster, "data", rate=200, duration="1h") as bench:
+        cluster.run("volume", "move", "data", "--to", "pair0-b-pool0")
+        bench.stop()
+    cluster.run("volume", "delete", "data")

@@ -20,7 +20,6 @@ NEW_SECTOR = b"n" * 512
 
 def test_sigterm_removes_the_socket(gateway: Gateway, cluster: Cluster) -> None:
     socket_path = gateway.socket_path.with_name("second.sock")
-    cluster.run("volume", "share", VOLUME)
     with Gateway(cluster, [VOLUME], socket_path=socket_path) as second_gateway:
         handle = second_gateway.connect(VOLUME)
         handle.pwrite(NEW_SECTOR, 0)
@@ -34,14 +33,13 @@ def test_bad_arguments_get_clear_errors(gateway: Gateway, cluster: Cluster) -> N
     regular_file = gateway.socket_path.with_name("file")
     regular_file.write_text("contents")
     unused_path = gateway.socket_path.with_name("unused.sock")
-    unclaimed = cluster.create_volume("unclaimed")
     cases: list[tuple[str, Path, str]] = [
         ("missing", unused_path, "volume 'missing' does not exist"),
         ("a/b", unused_path, "'a/b' is invalid"),
         (VOLUME, gateway.socket_path, "already in use"),
-        (unclaimed, regular_file, "not a socket"),
-        (unclaimed, unused_path / "nbd.sock", "No such file or directory"),
-        (unclaimed, unused_path.with_name("x" * 120), "107"),
+        (VOLUME, regular_file, "not a socket"),
+        (VOLUME, unused_path / "nbd.sock", "No such file or directory"),
+        (VOLUME, unused_path.with_name("x" * 120), "107"),
     ]
     for volume, path, expected in cases:
         assert expected in cluster.run("attach", volume, "--socket", path, expected_status=1).stderr

@@ -67,7 +67,8 @@ Status validate_request(const RequestHeader& request, const NegotiatedExport& ne
   const bool is_write = command != Command::kRead && command != Command::kBlockStatus;
   if (is_write && !negotiated.write_permission) return negotiated.write_permission;
   if (is_write && negotiated.is_read_only) {
-    return make_error(ErrorCode::kReadOnly, "a snapshot is read-only; clone it to change it");
+    return make_error(ErrorCode::kReadOnly,
+                      "the export is read-only; attach a volume or a clone for writing");
   }
   if ((command == Command::kRead || command == Command::kWrite) && length > kMaxPayloadSize) {
     return make_error(ErrorCode::kInvalidArgument, "length {} exceeds the limit of {} bytes",

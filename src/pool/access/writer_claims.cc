@@ -1,7 +1,6 @@
 #include "pool/access/writer_claims.h"
 
 #include "base/test_hooks.h"
-#include "protocol/writer_name.h"
 
 namespace pairstore {
 
@@ -145,6 +144,7 @@ Status WriterClaims::attach_writer(const Volume& volume, const WriterSession& wr
     return may_be_holder ? Status() : status;
   }
   claim.lift_fence(writer.name);
+  claim.lift_fence(get_writer_machine(writer.name));
   add_writer(volume.id(), writer);
   return {};
 }
@@ -229,11 +229,17 @@ void WriterClaims::fence_writer(VolumeId volume_id, const std::string& writer_na
 
 void WriterClaims::take_claim_by_force(VolumeId volume_id, const WriterSession& writer) {
   for (const std::string& name : list_writers(volume_id)) {
-    // The later clients of these can be those of the new writer.
-    if (can_share_claim(name, writer.name) || get_writer_host(name) == writer.name) {
+    const std::string machine_name(get_writer_machine(name));
+    // The writer without an origin can be a gateway of release 0.1.0 on any machine.
+    if (name == writer.name || name == get_writer_machine(writer.name) ||
+        get_writer_host(name) == writer.name) {
       fence_clients(volume_id, name, writer.first_client_id);
-    } else {
+    } else if (can_share_claim(name, writer.name)) {
       fence_writer(volume_id, name, writer.first_client_id);
+      ++claims_[volume_id].writer_change_count;
+    } else {
+      fence_writer(volume_id, machine_name, writer.first_client_id);
+      remove_writer(volume_id, name);
     }
   }
 }
@@ -264,7 +270,8 @@ bool WriterClaims::Claim::is_inherited_by(std::string_view holder_name,
 Status WriterClaims::Claim::check_fences(const Volume& volume, const WriterSession& writer,
                                          bool lifts_fence) const {
   if (fences.empty()) return {};
-  for (const std::string_view name : {writer.name, get_writer_host(writer.name)}) {
+  for (const std::string_view name :
+       {writer.name, get_writer_machine(writer.name), get_writer_host(writer.name)}) {
     const auto entry = fences.find(name);
     if (entry == fences.end()) continue;
     const proto::VolumeAccess::Fence& fence = entry->second;
@@ -304,11 +311,10 @@ Status WriterClaims::Claim::check_writer_count(const Volume& volume,
 }
 
 void WriterClaims::Claim::insert_writer(std::string_view writer_name) {
-  const bool is_new = writers.try_emplace(std::string(writer_name)).second;
+  writers.try_emplace(std::string(writer_name));
   if (is_shared) return;
-  const bool is_gateway = writer_name != get_writer_machine(writer_name);
-  if ((!is_held || (is_new && is_gateway)) && last_writer_name != writer_name) {
-    last_writer_name = writer_name;
+  if (!can_share_claim(last_writer_name, writer_name)) {
+    last_writer_name = get_writer_machine(writer_name);
     ++writer_change_count;
   }
   is_held = true;

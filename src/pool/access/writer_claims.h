@@ -8,6 +8,7 @@
 #include "config/principal.h"
 #include "pool/state/session_table.h"
 #include "pool/state/volume_catalog.h"
+#include "protocol/writer_name.h"
 
 namespace pairstore {
 
@@ -21,10 +22,11 @@ struct WriterSession {
   ClientId first_client_id = 0;  // Differs from client_id once a session of the client has expired.
 };
 
-// A fence of the administrator without an origin covers all clients of the administrator.
+// The fence of a machine covers its gateways, and that of the administrator all its machines.
 inline bool is_fence_of(const proto::VolumeAccess::Fence& fence, const WriterSession& writer) {
-  return fence.host_name() == writer.name ||
-         (fence.host_name() == kAdministratorHostName && writer.name.contains('@'));
+  const std::string& name = fence.host_name();
+  return name == writer.name || name == get_writer_machine(writer.name) ||
+         name == get_writer_host(writer.name);
 }
 
 inline bool is_fenced_client(const proto::VolumeAccess::Fence& fence, const WriterSession& writer) {
@@ -89,7 +91,7 @@ class WriterClaims {
     bool is_held = false;
     std::map<std::string, absl::btree_set<ClientId>, std::less<>> writers;  // By writer name.
     std::map<std::string, proto::VolumeAccess::Fence, std::less<>> fences;  // By writer name.
-    std::string last_writer_name;
+    std::string last_writer_name;  // Without a socket path.
     uint64_t writer_change_count = 0;
 
     // Returns the writer that excludes writer_name, or an empty name.

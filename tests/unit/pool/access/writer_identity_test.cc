@@ -70,14 +70,40 @@ TEST_F(WriterIdentityTest, FenceSurvivesRemappingRotationAndTakeover) {
   EXPECT_EQ(write_sector(*restarted), kOk);
 }
 
-TEST_F(WriterIdentityTest, ClusterFileHasOneWritingMachineAndOneGateway) {
+TEST_F(WriterIdentityTest, ClusterFileHasOneWritingMachine) {
   const auto gateway = connect_from("one:/a.sock", "a");
   EXPECT_TRUE(attach_volume(*gateway));
-  for (const std::string origin : {"one:/b.sock", "two:/a.sock", "two", ""}) {
+  for (const std::string origin : {"two:/a.sock", "two", ""}) {
     EXPECT_EQ(write_sector(*connect_from(origin)), kReservationConflict) << origin;
   }
+  const uint64_t change_count = query_volume().writer_change_count();
   EXPECT_EQ(write_sector(*connect_from("one")), kOk);
+  EXPECT_EQ(write_sector(*connect_from("one:/b.sock")), kOk);
   EXPECT_EQ(write_sector(*gateway), kOk);
+  EXPECT_EQ(query_volume().writer_change_count(), change_count);
+}
+
+TEST_F(WriterIdentityTest, ForceFencesAnotherMachineOrTheOtherGatewaysOfItsOwn) {
+  const auto take_and_release = [this](const std::string& origin) {
+    const auto client = connect_from(origin);
+    EXPECT_TRUE(attach_volume(*client, /*is_forced=*/true));
+    EXPECT_TRUE(detach_client(*client));
+  };
+  EXPECT_TRUE(attach_volume(*connect_from("one:/a.sock")));
+  take_and_release("one:/b.sock");
+  EXPECT_EQ(write_sector(*connect_from("one:/a.sock")), kReservationConflict);
+  EXPECT_EQ(write_sector(*connect_from("one:/b.sock")), kOk);
+  take_and_release("two:/a.sock");
+  EXPECT_EQ(write_sector(*connect_from("one:/c.sock")), kReservationConflict);
+  take_and_release("one:/b.sock");
+  EXPECT_EQ(write_sector(*connect_from("one:/c.sock")), kOk);
+  EXPECT_EQ(write_sector(*connect_from("one:/a.sock")), kReservationConflict);
+}
+
+TEST_F(WriterIdentityTest, MachinesWithOneHostNameDifferByTheirMachineIds) {
+  EXPECT_EQ(write_sector(*connect_from(make_machine_origin("localhost", "1111111111"))), kOk);
+  EXPECT_EQ(write_sector(*connect_from(make_machine_origin("localhost", "2222222222"))),
+            kReservationConflict);
 }
 
 TEST_F(WriterIdentityTest, OnlyItsOwnMachineReplacesAnAbandonedGateway) {
