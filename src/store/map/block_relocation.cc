@@ -26,6 +26,7 @@ Task<Result<BlockMapWriter::Relocation>> BlockMapWriter::relocate_blocks(
   std::vector<TaggedBlock> live_blocks =
       co_await select_live_data(std::move(blocks), relocation.read_status);
   relocation.live_count = live_blocks.size();
+  if (!live_blocks.empty()) record_probe("store.live_data_selected");
   std::ranges::sort(live_blocks, {}, &TaggedBlock::tag);
   const Status status = co_await copy_data(live_blocks, relocation.read_status);
   if (!status) co_return forward_error(status);

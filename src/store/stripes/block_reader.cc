@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxCellsPerRun = 64;
 constexpr size_t kMaxPendingRepairCount = 256;  // The scrub repairs what reads skip.
+constexpr Duration kReadErrorRetryInterval = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(20);
 
 struct LocatedRead {
@@ -192,6 +193,7 @@ Task<> BlockReader::reconstruct_run(uint64_t run_id, Run& run) {
   RowBuffer rows(clock_, run.segment, run.first_row, run.get_end_row());
   rows.start_reads(run.get_responsive_columns().reset(run.column));
   TimePoint retry_time = clock_.get_time() + kRetryInterval;
+  TimePoint error_retry_time = clock_.get_time() + kReadErrorRetryInterval;
   bool has_tried_all_columns = false;
   Status status;
   while (!run.fill_from_rows(rows)) {
@@ -206,6 +208,11 @@ Task<> BlockReader::reconstruct_run(uint64_t run_id, Run& run) {
                           "rows {} to {} of segment {} have more damaged columns than parity",
                           run.first_row, run.get_end_row() - 1, segment.id);
       break;
+    }
+    // The read errors may pass long before the awaited disks return.
+    if (untried_columns.none() && clock_.get_time() >= error_retry_time) {
+      rows.forget_read_errors();
+      error_retry_time = clock_.get_time() + kReadErrorRetryInterval;
     }
     if (clock_.get_time() >= retry_time ||
         (!has_tried_all_columns && rows.get_pending_columns().none())) {

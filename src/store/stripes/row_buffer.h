@@ -21,6 +21,8 @@ class RowBuffer {
 
   // Skips columns that are loaded, pending or unreadable.
   void start_reads(ColumnSet columns);
+  // Makes the unreadable columns eligible for start_reads() again.
+  void forget_read_errors() { io_error_counts_ = {}; }
   // Resumes after a read has completed, or after timeout.
   Task<> wait_for_read(Duration timeout) { return read_completed_.wait(timeout); }
 

@@ -82,6 +82,7 @@ TEST_F(DataDamageTest, ScrubReportsExactlyTheUnreadableBlocks) {
   reopen_store();
   run_background_work();
   std::vector<SectorMask> reported;
+  reported.reserve(kBatchBlocks);
   for (uint64_t index = 0; index < kBatchBlocks; ++index)
     reported.push_back(get_reported_sectors(1, index));
   EXPECT_EQ(reported[kBlock], kAllSectors);

@@ -1,0 +1,29 @@
+# Many versions of a chunk
+
+## Problem
+
+Dropping unread versions visited every version once per reader, and storing them searched a list per version. With
+1,000 snapshots one checkpoint step outlasted the watchdog, and the partner repeated it.
+
+## Changes
+
+| Change | Effect |
+|---|---|
+| Versions are sorted by the pre-order of their layers, and each rule keeps a stack | Every rule takes one pass. The time slicer is charged per chunk instead of per 128 writes. |
+| Reads cache a volume's view of a chunk that has 16 or more entries | A repeated read does not scan. A version keeps its slot, so only the volume's own changes invalidate its view. |
+| An overwrite looks only at the volume's own layer | No scan, unless the block is shared. |
+| A difference between consecutive snapshots seeks to the layers between them | A move no longer scans all versions once per snapshot. |
+
+Walking a volume's ancestors with one lookup each would avoid the cache, but the usual chunk has one hot block beside
+cold ones whose version is the oldest, so the walk would go through all layers.
+
+## What remains linear
+
+The first write to a block after a snapshot needs the version that it hides and a free slot. Constant time needs
+the family's newest versions in a key range of their own, which is a format change. Each checkpoint also writes all
+layers to the manifest.
+
+## Block status
+
+A request covers 256 MiB, and 0.1.0 controllers refuse longer ones. Instead of raising that limit, the reply says
+how far the following hole extends, up to 4 GiB. Programs that do not know the field ignore it.
