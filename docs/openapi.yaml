@@ -813,7 +813,7 @@ components:
     Snapshot:
       type: object
       additionalProperties: false
-      required: [volume, name, uuid, created, size_bytes, exclusive_bytes, pool]
+      required: [volume, name, uuid, created, size_bytes, pool]
       properties:
         volume: {type: string}
         name: {type: string}
@@ -823,8 +823,7 @@ components:
         exclusive_bytes:
           type: integer
           format: int64
-          nullable: true
-          description: 'The space that deleting it frees, or null until that is measured'
+          description: 'The space that deleting it frees. Absent until that is measured.'
         pool: {type: string}
     SnapshotList:
       type: object

@@ -15,14 +15,15 @@ using SnapshotSet = proto::Command::SnapshotSet;
 Json describe_snapshot(const LocatedVolume& snapshot) {
   const auto [volume_name, name] = split_snapshot_name(snapshot.info.name());
   const absl::Time creation_time = absl::FromUnixSeconds(snapshot.info.snapshot_unix_time());
-  return {{"volume", volume_name},
-          {"name", name},
-          {"uuid", format_volume_uuid(snapshot.info.identity())},
-          {"created", absl::FormatTime("%FT%TZ", creation_time, absl::UTCTimeZone())},
-          {"size_bytes", snapshot.info.size_bytes()},
-          {"exclusive_bytes",
-           snapshot.info.has_exclusive_bytes() ? Json(snapshot.info.exclusive_bytes()) : Json()},
-          {"pool", snapshot.pool.get_pool().name}};
+  Json description{{"volume", volume_name},
+                   {"name", name},
+                   {"uuid", format_volume_uuid(snapshot.info.identity())},
+                   {"created", absl::FormatTime("%FT%TZ", creation_time, absl::UTCTimeZone())},
+                   {"size_bytes", snapshot.info.size_bytes()},
+                   {"pool", snapshot.pool.get_pool().name}};
+  if (snapshot.info.has_exclusive_bytes())
+    description["exclusive_bytes"] = snapshot.info.exclusive_bytes();
+  return description;
 }
 
 Result<SnapshotSet> parse_snapshot_set(ObjectReader body) {
