@@ -17,6 +17,20 @@ Dropping unread versions visited every version once per reader, and storing them
 Walking a volume's ancestors with one lookup each would avoid the cache, but the usual chunk has one hot block beside
 cold ones whose version is the oldest, so the walk would go through all layers.
 
+## Measurement
+
+A development cluster with files on one virtio disk, built with clang and test hooks, at a load average of 30 to 90 on
+32 vCPUs. One volume took 5,000 snapshots, each after a write to each of 16 chunks, with no takeover. Then one NBD
+client sent random 4 KiB requests at queue depth 1 to it and to a volume without snapshots, alternately for 1.5 s.
+The changes were not timed separately, nor were checkpoints and moves.
+
+| Mean latency, µs | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Read, no snapshots | 761 | 380 | 447 |
+| Read, 5,000 versions | 686 | 393 | 360 |
+| Write, no snapshots | 189 | 227 | 263 |
+| Write, 5,000 versions | 195 | 308 | 231 |
+
 ## What remains linear
 
 The first write to a block after a snapshot needs the version that it hides and a free slot. Constant time needs

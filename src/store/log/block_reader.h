@@ -13,7 +13,7 @@ class BlockReader {
   // on_failure receives the blocks of each read that fails.
   BlockReader(PageStore& pages, uint64_t cache_size_bytes, FailureHandler on_failure);
 
-  // As Store::read_sectors(). Holds map, the last confirmed one, until the last disk read ends.
+  // Implements Store::read_sectors(). Holds map, the last confirmed one, until the read ends.
   void read_sectors(std::shared_ptr<const BlockMapState> map, BlockRange range,
                     SectorMasks unneeded_sectors, MutableByteSpan destination,
                     Callback<Status> on_complete);
@@ -22,7 +22,7 @@ class BlockReader {
     views_.apply_checkpoint(changes);
   }
 
-  // As BlockCache::release_entries().
+  // Empties the cache at once. The task frees its memory in slices, and may outlive the reader.
   Task<> release_cache(Clock& clock) { return cache_.release_entries(clock); }
 
  private:

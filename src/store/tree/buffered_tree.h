@@ -36,7 +36,7 @@ class BufferedTree {
 
   // Returns the values in range. Stops at the end of a group once it has entry_limit of them.
   Task<Result<EntryVector>> scan(KeyRange range, size_t entry_limit = SIZE_MAX) const;
-  // The same as scan(), but continues after each page that is unreadable or beyond depth.
+  // Scans range, and continues after each page that is unreadable or beyond depth.
   Task<PartialScan> scan_readable(KeyRange range, size_t entry_limit = SIZE_MAX,
                                   ScanDepth depth = ScanDepth::kAllPages) const;
   // Returns the lowest key in range that has a value or a tombstone in an attached page, or
@@ -45,7 +45,7 @@ class BufferedTree {
   // Returns the newest value or tombstone of key. Reads no page below the one that has it.
   Task<Result<std::optional<TreeEntry>>> find_entry(TreeKey key,
                                                     ScanDepth depth = ScanDepth::kAllPages) const;
-  // The same as find_entry(), but does not read the leaf that has the oldest entry of key.
+  // Returns the newest value or tombstone of key, without reading the leaf that has the oldest.
   Task<Result<std::optional<TreeEntry>>> find_buffered_entry(TreeKey key) const;
   // Visits every page of the tree and its detached subtrees, parents first.
   Task<Status> visit_pages(PageVisitor visitor) const;

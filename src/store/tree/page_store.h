@@ -36,12 +36,11 @@ class PageStore {
   void free_page(BlockAddress address);
 
   // Call once the transaction is committed and no read uses the previous root. When the task ends,
-  // no
-  // read of a freed page is outstanding.
+  // no read of a freed page is outstanding.
   Task<> finish_transaction();
   void roll_back();
 
-  // As BlockCache::release_entries().
+  // Empties the cache at once. The task frees its memory in slices, and may outlive the store.
   Task<> release_cache(Clock& clock, CachePriority priority) {
     return get_cache(priority).release_entries(clock);
   }

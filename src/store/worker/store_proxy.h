@@ -67,7 +67,7 @@ class StoreProxy final : public Store, private DiskManager {
   void run_disk_command(absl::FunctionRef<void(DiskManager&)> command);
   void set_status(std::shared_ptr<const PublishedStatus> status);
 
-  // These run on the worker.
+  // The remaining methods run on the worker.
   void create_backend(Epoch epoch);
   void post_to_pool_loop(Callback<> callback) const;
   Task<> commit_root(std::string root);
