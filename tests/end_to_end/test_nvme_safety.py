@@ -7,8 +7,11 @@ import pytest
 from harness.cluster import CONTROLLERS, STALL_TOLERANT_SETTINGS, WATCHDOGS
 from harness.hosts import read_audit_records, register_host
 from harness.nvme_initiator import (ACCESS_DENIED, COMPARE, FLUSH, FUSED_FIRST, FUSED_SECOND,
-                                    INVALID_FIELD, READ, SECTOR_SIZE, SUCCESS, WRITE,
-                                    WRITE_PROTECTED, NvmeInitiator, get_namespace_id)
+                                    INVALID_FIELD, INVALID_NAMESPACE, READ, SECTOR_SIZE, SUCCESS,
+                                    WRITE, WRITE_PROTECTED, NvmeInitiator, get_namespace_id)
+from harness.waiting import wait_until
+
+BROADCAST_NAMESPACE_ID = 0xFFFFFFFF
 
 
 def test_neither_half_of_a_compare_and_write_executes(cluster):
@@ -38,7 +41,6 @@ def test_names_outlast_a_new_cluster_secret(cluster):
 
 
 def accept_data_loss(cluster):
-    cluster.wait_for_pools(state="online", mirror_state="in_sync", journal_used_bytes=0)
     cluster.run_dev("kill", *WATCHDOGS)
     cluster.run_dev("kill", *CONTROLLERS)
     for controller in CONTROLLERS:
@@ -56,6 +58,7 @@ def test_host_gets_errors_after_a_data_loss_until_it_is_mapped_again(cluster):
     initiator = NvmeInitiator(cluster, "db1", *volumes)
     data_id, other_id = (get_namespace_id(cluster, volume) for volume in volumes)
     assert initiator.connect_path("pair0-a").write_sector(data_id, b"a") == SUCCESS
+    cluster.wait_for_pools(state="online", mirror_state="in_sync", journal_used_bytes=0)
     accept_data_loss(cluster)
 
     def assert_refused(path, namespace_id):
@@ -79,6 +82,30 @@ def test_host_gets_errors_after_a_data_loss_until_it_is_mapped_again(cluster):
     assert path.read_sector(data_id).data == b"a" * SECTOR_SIZE
     assert path.write_sector(data_id, b"c") == SUCCESS
     assert_refused(path, other_id)
+    command_id = path.submit_block_command(FLUSH, BROADCAST_NAMESPACE_ID)
+    assert path.wait_for_response(command_id).status == ACCESS_DENIED
+
+
+@pytest.mark.cluster_settings({**STALL_TOLERANT_SETTINGS, "giveback.automatic": False,
+                               "checkpoint.interval": "1h"})
+def test_commands_for_a_lost_volume_fail_and_spare_its_successor(cluster):
+    initiator = NvmeInitiator(cluster, "db1")
+    cluster.create_volume("data")
+    cluster.run("volume", "map", "data", "db1")
+    lost_id = get_namespace_id(cluster, "data")
+    assert initiator.connect_path("pair0-a").write_sector(lost_id, b"a") == SUCCESS
+    accept_data_loss(cluster)
+    assert cluster.run_json("volume", "list")["volumes"] == []
+
+    cluster.create_volume("data")
+    wait_until(lambda: cluster.run("volume", "map", "data", "db1",
+                                   expected_status=None).returncode == 0, "the pool knows db1")
+    path = initiator.connect_path("pair0-b")
+    assert path.write_sector(lost_id, b"b") == INVALID_NAMESPACE
+    for opcode in (READ, FLUSH):
+        response = path.wait_for_response(path.submit_block_command(opcode, lost_id))
+        assert response.status == INVALID_NAMESPACE
+    assert path.read_sector(get_namespace_id(cluster, "data")).data == bytes(SECTOR_SIZE)
 
 
 def test_shared_volume_needs_consent_to_duplicate_writes(cluster):

@@ -41,6 +41,19 @@ void AdminQueue::set_namespaces(NamespaceMap namespaces) {
   report_event(kNamespaceEvent);
 }
 
+// A successful Flush would confirm writes, or a whole volume, that a data loss has discarded.
+StatusCode AdminQueue::check_namespace_access(uint32_t namespace_id) const {
+  constexpr uint32_t kBroadcastNamespaceId = UINT32_MAX;
+  const auto is_refused = [](const auto& entry) { return entry.second.is_refused; };
+  if (namespace_id == kBroadcastNamespaceId) {
+    return std::ranges::any_of(namespaces_, is_refused) ? StatusCode::kAccessDenied
+                                                        : StatusCode::kSuccess;
+  }
+  const auto entry = namespaces_.find(namespace_id);
+  if (entry == namespaces_.end()) return StatusCode::kInvalidNamespace;
+  return is_refused(*entry) ? StatusCode::kAccessDenied : StatusCode::kSuccess;
+}
+
 void AdminQueue::report_event(const Event& event) {
   pending_events_ |= event.mask;
   send_pending_event();

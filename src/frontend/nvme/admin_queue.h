@@ -25,10 +25,8 @@ class AdminQueue {
   void set_namespaces(NamespaceMap namespaces);
   void report_event(const Event& event);
 
-  [[nodiscard]] bool is_namespace_refused(VolumeId volume_id) const {
-    const auto entry = namespaces_.find(volume_id);
-    return entry != namespaces_.end() && entry->second.is_refused;
-  }
+  // Returns the status of an I/O command that needs no request to the pool, such as Flush.
+  [[nodiscard]] StatusCode check_namespace_access(uint32_t namespace_id) const;
   // True if the host has proved that it received the last report of event. It does so with its next
   // Asynchronous Event Request, because only one may be outstanding.
   [[nodiscard]] bool has_acknowledged(const Event& event) const {

@@ -79,10 +79,8 @@ void Association::handle_io_command(Queue& queue, const Command& command, ByteSp
     return;
   }
   if (requests->empty()) {
-    // A successful Flush would confirm writes that an accepted data loss has discarded.
-    const bool is_refused = admin_.is_namespace_refused(command.namespace_id);
     queue.connection->send_response(command.id,
-                                    is_refused ? StatusCode::kAccessDenied : StatusCode::kSuccess);
+                                    admin_.check_namespace_access(command.namespace_id));
     return;
   }
   const auto batch = requests->size() > 1 ? std::make_shared<Batch>(requests->size()) : nullptr;
