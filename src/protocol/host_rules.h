@@ -42,6 +42,11 @@ inline bool is_host_deleted(const proto::HostRecord& host) { return host.credent
 // recognize a retry, and it knows nothing of moves or data generations.
 inline bool can_be_stock_host(const proto::HostRecord& host) { return !host.nqn().empty(); }
 
+inline std::string format_stock_identity(const proto::HostRecord& host) {
+  return fmt::format("NQN '{}'{}", host.nqn(),
+                     host.allows_nqn_alone() ? ", which is accepted alone" : "");
+}
+
 // Of the sessions that controllers hold for stock hosts. Release 0.1.0 has stored this value.
 inline constexpr const char* kStockInstanceName = "nvme";
 
@@ -54,6 +59,18 @@ inline std::unexpected<Error> make_duplicate_write_error(ErrorCode code,
                     "with --read-only, or accept that with 'pairstore volume map {0} {1} "
                     "--allow-duplicate-writes'",
                     volume_name, host_name);
+}
+
+// Refuses to move a volume of a stock host that is connected, or else may be reconnecting.
+inline std::unexpected<Error> make_pinned_host_error(std::string_view volume_name,
+                                                     std::string_view host_name,
+                                                     bool is_connected) {
+  return make_error(ErrorCode::kReservationConflict,
+                    "host '{1}' {2} over NVMe, which cannot follow a move; disconnect it with "
+                    "'nvme disconnect', or use 'pairstore volume unmap {0} {1}'",
+                    volume_name, host_name,
+                    is_connected ? fmt::format("has '{}' attached", volume_name)
+                                 : fmt::format("may be reconnecting to '{}'", volume_name));
 }
 
 inline std::unexpected<Error> make_missing_host_error(std::string_view name) {

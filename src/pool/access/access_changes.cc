@@ -24,9 +24,8 @@ std::string describe_fencing(const PoolState& state, const Volume* volume) {
 
 std::string describe_host(const proto::HostRecord& host) {
   if (is_host_deleted(host)) return fmt::format("delete host {}", host.name());
-  return fmt::format("register host {} with credential ID {:016x} and NQN '{}'{}", host.name(),
-                     host.credential_id(), host.nqn(),
-                     host.allows_nqn_alone() ? ", which is accepted alone" : "");
+  return fmt::format("register host {} with credential ID {:016x} and {}", host.name(),
+                     host.credential_id(), format_stock_identity(host));
 }
 
 std::string describe_access_command(const PoolState& state, const proto::AccessCommand& command) {

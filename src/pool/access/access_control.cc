@@ -145,10 +145,7 @@ Status AccessControl::check_movable(const Volume& volume) const {
   for (const auto& mapping : access.mappings()) {
     if (!sessions_.has_stock_session(hosts_.find_by_name(mapping.host_name())->credential_id()))
       continue;
-    return make_error(ErrorCode::kReservationConflict,
-                      "host '{}' has '{}' attached over NVMe, which cannot follow a move; "
-                      "disconnect it, or use 'pairstore volume unmap'",
-                      mapping.host_name(), volume.name());
+    return make_pinned_host_error(volume.name(), mapping.host_name(), /*is_connected=*/true);
   }
   return {};
 }

@@ -36,11 +36,7 @@ Status PinnedHosts::check_movable(const Volume& volume) const {
         !can_be_stock_host(*access_.get_hosts().find_by_name(mapping.host_name()))) {
       continue;
     }
-    return make_error(ErrorCode::kReservationConflict,
-                      "host '{0}' may be reconnecting to '{1}' over NVMe, which cannot follow a "
-                      "move; disconnect it with 'nvme disconnect', or use 'pairstore volume unmap "
-                      "{1} {0}'",
-                      mapping.host_name(), volume.name());
+    return make_pinned_host_error(volume.name(), mapping.host_name(), /*is_connected=*/false);
   }
   return {};
 }

@@ -6,7 +6,7 @@
 
 namespace pairstore {
 
-// The hosts that rely on this pool's NVMe subsystem, and so cannot follow a volume to another pool.
+// The stock hosts that rely on this pool's target, and so cannot follow a volume to another pool.
 // A host is pinned from its first connection until its orderly shutdown. A lost connection, a
 // takeover and the expiry of its session do not release it, because it may be reconnecting.
 class PinnedHosts {
@@ -17,7 +17,7 @@ class PinnedHosts {
   void save(proto::MoveState& state) const;
 
   void set_pinned(CredentialId credential_id, bool is_pinned);
-  // For a state that may lack connections: pins every host that has an NQN.
+  // For a state that may lack connections: pins every host that can be a stock host.
   void pin_all_hosts();
   // Fails with kReservationConflict if the volume is mapped to a pinned host.
   [[nodiscard]] Status check_movable(const Volume& volume) const;
