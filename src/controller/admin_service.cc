@@ -121,8 +121,8 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
     case proto::AdminRequest::kGetEvents:
       break;
     case proto::AdminRequest::kHandOver:
-      co_await wait_for_host_paths();
-      status = co_await coordinator_.hand_over();
+      if (!request.hand_over().ignores_host_paths()) co_await wait_for_host_paths();
+      status = co_await coordinator_.hand_over(request.hand_over());
       break;
     case proto::AdminRequest::kTakeOver: {
       const Result<TakeoverResult> result = co_await coordinator_.take_over(request.take_over());

@@ -134,7 +134,9 @@ Task<> Coordinator::serve_until_handover() {
     std::optional<std::string> reason = handover_policy_.find_handover_reason(*ownership_);
     if (is_handover_requested_) reason = "requested by an operator";
     if (reason) {
-      Status status = co_await hand_over_pool(node_, *ownership_, handover_policy_, *reason);
+      const bool ignores_host_paths = is_handover_requested_ && ignores_host_paths_;
+      Status status = co_await hand_over_pool(node_, *ownership_, handover_policy_, *reason,
+                                              ignores_host_paths);
       if (status) {
         if (is_handover_requested_ && node_.is_home_owner()) {
           planned_takeover_epoch_ = ownership_->get_epoch();

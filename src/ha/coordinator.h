@@ -38,7 +38,7 @@ class Coordinator {
 
   // Operator requests. See admin.proto.
   [[nodiscard]] proto::PoolStatus get_status() const;
-  Task<Status> hand_over();
+  Task<Status> hand_over(const proto::AdminRequest::HandOver& options);
   Task<Result<TakeoverResult>> take_over(const proto::AdminRequest::TakeOver& options);
   void drop_mirror();
   Task<Status> test_alert();
@@ -82,6 +82,7 @@ class Coordinator {
   std::weak_ptr<OperatorTakeover> operator_takeover_;
   // Set by hand_over(), and reset with handover_veto_ set if the owner refuses.
   bool is_handover_requested_ = false;
+  bool ignores_host_paths_ = false;  // Of the requested handover.
   Status handover_veto_;
   // The last epoch that an operator has ended on the home owner.
   std::optional<Epoch> planned_takeover_epoch_;

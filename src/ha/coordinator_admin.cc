@@ -82,12 +82,13 @@ Result<DiskManager*> Coordinator::get_disk_manager() const {
   return &ownership_->get_store().get_disk_manager();
 }
 
-Task<Status> Coordinator::hand_over() {
+Task<Status> Coordinator::hand_over(const proto::AdminRequest::HandOver& options) {
   if (!is_serving()) {
     co_return make_error(ErrorCode::kNotOwner, "{} does not serve the pool", node_.get_name());
   }
   const Epoch epoch = ownership_->get_epoch();
   is_handover_requested_ = true;
+  ignores_host_paths_ = options.ignores_host_paths();
   handover_veto_ = {};
   notify_change();
 

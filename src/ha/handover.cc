@@ -6,9 +6,9 @@
 namespace pairstore {
 
 Task<Status> hand_over_pool(const NodeContext& node, Ownership& ownership, HandoverPolicy& policy,
-                            std::string reason) {
+                            std::string reason, bool ignores_host_paths) {
   // Step 1: check the vetoes.
-  if (Status status = policy.check_vetoes(ownership); !status) co_return status;
+  if (Status status = policy.check_vetoes(ownership, ignores_host_paths); !status) co_return status;
 
   // Step 2: stop admitting writes.
   ownership.get_server().set_writes_paused(true);

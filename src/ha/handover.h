@@ -7,6 +7,6 @@ namespace pairstore {
 
 // On success the epoch has ended, and the partner runs take_pool(). On failure the owner serves on.
 Task<Status> hand_over_pool(const NodeContext& node, Ownership& ownership, HandoverPolicy& policy,
-                            std::string reason);
+                            std::string reason, bool ignores_host_paths);
 
 }  // namespace pairstore

@@ -38,9 +38,9 @@ void HandoverPolicy::handle_handover() {
   if (!node_.is_home_owner()) last_giveback_time_ = node_.runtime.get_time();
 }
 
-Status HandoverPolicy::check_vetoes(Ownership& ownership) const {
+Status HandoverPolicy::check_vetoes(Ownership& ownership, bool ignores_host_paths) const {
   if (Status status = check_partner(ownership); !status) return status;
-  return check_host_paths();
+  return ignores_host_paths ? Status() : check_host_paths();
 }
 
 Status HandoverPolicy::check_host_paths() const {

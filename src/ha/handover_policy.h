@@ -18,7 +18,7 @@ class HandoverPolicy {
 
   // Fails with the veto against a planned takeover or giveback. It is retryable if it can clear
   // without an operator.
-  [[nodiscard]] Status check_vetoes(Ownership& ownership) const;
+  [[nodiscard]] Status check_vetoes(Ownership& ownership, bool ignores_host_paths = false) const;
   // Returns why the pool should be handed over without an operator. Call every heartbeat_interval.
   std::optional<std::string> find_handover_reason(Ownership& ownership);
   // True if the owner has lost its shelves, and the partner can take the pool if the owner stops.

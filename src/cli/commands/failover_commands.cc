@@ -66,17 +66,22 @@ void add_failover_commands(Command& root) {
     return command;
   };
   MoveOptions& options = arguments->options;
+  const auto add_move_options = [&options](Command& command) {
+    command.add_flag("--ignore-host-paths", options.ignore_host_paths,
+                     "Proceed although a host does not reach the destination, and may stall");
+    command.add_duration_option("--timeout", options.timeout, "How long to wait for a resync");
+  };
 
   Command takeover = add_command("takeover", "Move a controller's pools to its partner");
   takeover.add_flag("--from-disk-log", options.from_disk_log,
                     "Recover pools with a stale mirror from the disk log, unless it has a gap");
   takeover.add_flag("--accept-data-loss", options.accept_data_loss,
                     "Proceed despite a gap, which discards acknowledged writes");
-  takeover.add_duration_option("--timeout", options.timeout, "How long to wait for a resync");
+  add_move_options(takeover);
   takeover.set_cluster_task(std::bind_front(run_move, arguments, take_over_controller));
 
   Command giveback = add_command("giveback", "Return a controller's home pools to it");
-  giveback.add_duration_option("--timeout", options.timeout, "How long to wait for a resync");
+  add_move_options(giveback);
   giveback.set_cluster_task(std::bind_front(run_move, arguments, give_back_to_controller));
 
   add_command("test-alert", "Check that a controller's watchdog can alert the partner")

@@ -69,6 +69,8 @@ void add_pair_commands(Command& root) {
   Command restart = root.add_subcommand("rolling-restart",
                                         "Take over, restart and give back each controller in turn");
   restart.add_option("--from", arguments->name, "Skip the pairs before this one");
+  restart.add_flag("--ignore-host-paths", arguments->move_options.ignore_host_paths,
+                   "Proceed although a host does not reach the partner, and may stall");
   restart.add_duration_option("--timeout", arguments->move_options.timeout,
                               "How long to wait for each restart and resync");
   restart.set_cluster_task(std::bind_front(run_rolling_restart, arguments));

@@ -82,7 +82,8 @@ class PoolMover {
                            view.record.current_owner());
     }
     // An owner that runs cannot veto this takeover, because it does not get the request.
-    if (view.is_owner_unreachable && view.replies[destination_index_]->is_link_up()) {
+    if (view.is_owner_unreachable && view.replies[destination_index_]->is_link_up() &&
+        !options_.ignore_host_paths) {
       const Status status = check_paths_to_controller(view, destination_index_);
       if (!status) co_return forward_error(status);
     }
@@ -92,7 +93,7 @@ class PoolMover {
       if (!veto.empty() && waits_for_host(view)) {
         co_return make_error(ErrorCode::kUnavailable, "{}", veto);
       }
-      request.mutable_hand_over();
+      request.mutable_hand_over()->set_ignores_host_paths(options_.ignore_host_paths);
     } else {
       proto::AdminRequest::TakeOver& take_over = *request.mutable_take_over();
       // The operator's flags cover only the pools of the controller that is taken over.
@@ -147,7 +148,7 @@ class PoolMover {
   }
 
   bool waits_for_host(const PoolView& view) const {
-    return view.replies[destination_index_] &&
+    return !options_.ignore_host_paths && view.replies[destination_index_] &&
            !list_hosts_without_path(view, destination_index_).empty();
   }
 

@@ -14,6 +14,7 @@ namespace pairstore {
 struct MoveOptions {
   bool from_disk_log = false;
   bool accept_data_loss = false;
+  bool ignore_host_paths = false;  // Move a pool although a host does not reach the destination.
   // Bounds the wait for a resync, and for each answer of a controller.
   Duration timeout = std::chrono::minutes(2);
   // Called whenever a pool starts to wait for a different reason.

@@ -69,6 +69,7 @@ class ControllerRestart {
 
   // Waits until every host reaches the partner, which is its only path during the restart.
   Task<Status> wait_for_host_paths() {
+    if (options_.ignore_host_paths) co_return Status();
     const TimePoint deadline = runtime_.get_time() + std::min(kHostPathTimeout, options_.timeout);
     std::string reported_message;
     while (true) {
