@@ -44,6 +44,8 @@ class FrontEnd {
   // Unanswered requests get no reply. If is_handover, none of them has been journaled. Otherwise
   // their outcome is unknown.
   virtual void handle_serving_stop(bool is_handover) = 0;
+  // The host has connected to the partner of this serving controller, and never to this one.
+  virtual void handle_host_arrival(CredentialId /*credential_id*/) {}
   // The host has closed all its paths to the pool on purpose. See PoolPort::report_disconnect().
   virtual void handle_host_departure(CredentialId /*credential_id*/) {}
   // reason is empty unless this controller knows that the pool is offline.

@@ -10,6 +10,15 @@
 namespace pairstore {
 namespace {
 
+proto::HostPathList::Path encode_path(std::string_view protocol, const HostPath& path) {
+  proto::HostPathList::Path entry;
+  entry.set_protocol(std::string(protocol));
+  entry.set_credential_id(path.credential_id);
+  entry.set_client_id(path.client_id);
+  entry.set_volume_id(path.volume_id);
+  return entry;
+}
+
 // Returns an empty name unless the client uses a volume. volume_id is one that it has accessed.
 std::string find_host_name(const PoolState& state, CredentialId credential_id, ClientId client_id,
                            VolumeId volume_id) {
@@ -20,7 +29,10 @@ std::string find_host_name(const PoolState& state, CredentialId credential_id, C
     if (access.select_mapped_volumes(credential_id, "").empty()) return "";
     return std::string(access.get_host_name(credential_id));
   }
-  // A manager that moves a volume accesses only hidden ones.
+  // Managers and commands have no origin, and so no writer name of their own.
+  const std::string_view writer_name = access.get_writer_name(client_id);
+  if (writer_name != kAdministratorHostName) return std::string(writer_name);
+  // Nor has the library of release 0.1.0. A manager that moves a volume accesses only hidden ones.
   const auto is_named = [&state](VolumeId id) {
     const Volume* volume = state.get_catalog().find_by_id(id);
     return volume != nullptr && !volume->name().empty();
@@ -29,9 +41,7 @@ std::string find_host_name(const PoolState& state, CredentialId credential_id, C
       std::ranges::none_of(access.get_claims().list_session_volumes(client_id), is_named)) {
     return "";
   }
-  const std::string_view writer_name = access.get_writer_name(client_id);
-  if (writer_name != kAdministratorHostName) return std::string(writer_name);
-  return fmt::format("{} (client {})", kAdministratorHostName, client_id);  // It has no origin.
+  return fmt::format("{} (client {})", kAdministratorHostName, client_id);
 }
 
 }  // namespace
@@ -43,15 +53,13 @@ std::vector<PathTable::ClientKey> PathTable::update_paths(std::vector<ProtocolPa
   const bool has_partner_failed =
       std::exchange(partner_incarnation_, status.incarnation()) != status.incarnation();
   const bool has_local_change = local_paths != local_paths_;
-  if (has_local_change) {
-    local_paths_ = std::move(local_paths);
-    encode_local_paths();
-  }
+  if (has_local_change) local_paths_ = std::move(local_paths);
   if (has_local_change || status.host_paths() != encoded_partner_paths_) {
     encoded_partner_paths_ = status.host_paths();
     rebuild_clients(has_partner_failed);
     state_version_.reset();
   }
+  if (remove_outdated_disconnects() || has_local_change) encode_local_paths();
   if (state != nullptr) update_host_names(*state);
   return remove_departed_clients();
 }
@@ -71,6 +79,28 @@ void PathTable::record_disconnect(const ProtocolTraits& traits, const HostPath& 
   client.has_lost_path = false;
   client.has_disconnected = true;
   local_paths_.clear();  // The host may have connected again by the next update.
+  disconnect_expiry_times_[{traits.name, path.credential_id, path.client_id}] =
+      clock_.get_time() + traits.reconnect_timeout;
+}
+
+std::vector<PathTable::ClientKey> PathTable::take_arrived_clients() {
+  std::vector<ClientKey> keys;
+  for (auto& [key, client] : clients_) {
+    if (client.paths.reaches_partner && !std::exchange(client.has_arrived, true)) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
+}
+
+// Returns true if it has removed any.
+bool PathTable::remove_outdated_disconnects() {
+  const auto is_outdated = [this](const auto& entry) {
+    const auto client = clients_.find(entry.first);
+    return clock_.get_time() >= entry.second ||
+           (client != clients_.end() && client->second.paths.is_direct);
+  };
+  return absl::erase_if(disconnect_expiry_times_, is_outdated) != 0;
 }
 
 PathTable::Client& PathTable::add_client(const ProtocolTraits& traits, const HostPath& path) {
@@ -86,13 +116,13 @@ void PathTable::encode_local_paths() {
   proto::HostPathList list;
   for (const ProtocolPaths& protocol : local_paths_) {
     for (const HostPath& path : protocol.paths) {
-      if (path.is_relayed) continue;
-      proto::HostPathList::Path& entry = *list.add_paths();
-      entry.set_protocol(std::string(protocol.traits.name));
-      entry.set_credential_id(path.credential_id);
-      entry.set_client_id(path.client_id);
-      entry.set_volume_id(path.volume_id);
+      if (!path.is_relayed) *list.add_paths() = encode_path(protocol.traits.name, path);
     }
+  }
+  for (const auto& [key, expiry_time] : disconnect_expiry_times_) {
+    const auto& [protocol, credential_id, client_id] = key;
+    *list.add_disconnected_paths() =
+        encode_path(protocol, {.credential_id = credential_id, .client_id = client_id});
   }
   encoded_paths_ = list.SerializeAsString();
 }
@@ -100,8 +130,9 @@ void PathTable::encode_local_paths() {
 void PathTable::add_local_paths() {
   for (const ProtocolPaths& protocol : local_paths_) {
     for (const HostPath& path : protocol.paths) {
-      ClientPaths& paths = add_client(protocol.traits, path).paths;
-      (path.is_relayed ? paths.is_relayed : paths.is_direct) = true;
+      Client& client = add_client(protocol.traits, path);
+      (path.is_relayed ? client.paths.is_relayed : client.paths.is_direct) = true;
+      client.has_arrived |= !path.is_relayed;
     }
   }
 }
@@ -110,15 +141,26 @@ void PathTable::add_partner_paths() {
   const auto list = parse_message<proto::HostPathList>(view_as_bytes(encoded_partner_paths_));
   if (!list) return;
   for (const proto::HostPathList::Path& entry : list->paths()) {
-    const auto protocol = std::ranges::find_if(local_paths_, [&entry](const auto& other) {
-      return other.traits.name == entry.protocol();
-    });
-    if (protocol == local_paths_.end()) continue;
-    const HostPath path{.credential_id = entry.credential_id(),
-                        .client_id = entry.client_id(),
-                        .volume_id = entry.volume_id()};
-    add_client(protocol->traits, path).paths.reaches_partner = true;
+    if (Client* client = add_partner_client(entry)) client->paths.reaches_partner = true;
   }
+  const auto known_disconnects = std::exchange(partner_disconnects_, {});
+  for (const proto::HostPathList::Path& entry : list->disconnected_paths()) {
+    const std::string& encoded_entry =
+        *partner_disconnects_.insert(entry.SerializeAsString()).first;
+    if (known_disconnects.contains(encoded_entry)) continue;
+    Client* client = add_partner_client(entry);
+    if (client != nullptr && !client->paths.is_direct) client->has_disconnected = true;
+  }
+}
+
+// Returns null if this controller does not serve the entry's protocol.
+PathTable::Client* PathTable::add_partner_client(const proto::HostPathList::Path& entry) {
+  const auto protocol = std::ranges::find_if(
+      local_paths_, [&entry](const auto& other) { return other.traits.name == entry.protocol(); });
+  if (protocol == local_paths_.end()) return nullptr;
+  return &add_client(protocol->traits, {.credential_id = entry.credential_id(),
+                                        .client_id = entry.client_id(),
+                                        .volume_id = entry.volume_id()});
 }
 
 void PathTable::rebuild_clients(bool has_partner_failed) {
@@ -129,7 +171,9 @@ void PathTable::rebuild_clients(bool has_partner_failed) {
   for (auto& [key, client] : clients_) {
     const ClientPaths& previous = client.previous_paths;
     if (client.paths == previous) continue;
-    if (client.paths.is_direct) client.has_disconnected = false;
+    if (client.paths.is_direct || (client.paths.reaches_partner && !previous.reaches_partner)) {
+      client.has_disconnected = false;
+    }
     client.change_time = clock_.get_time();
     client.has_lost_path |= (previous.is_direct && !client.paths.is_direct) ||
                             (previous.reaches_partner && has_partner_failed);

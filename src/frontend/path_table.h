@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "frontend/front_end.h"
 #include "protocol/host_paths.pb.h"
@@ -38,11 +39,12 @@ class PathTable {
   explicit PathTable(const Clock& clock) : clock_(clock) {}
 
   // partner is null if it is down or silent, and state if it may be out of date. Returns the
-  // clients that have disconnected from this controller on purpose, and have now left the partner
-  // too.
+  // clients that have disconnected from a controller on purpose, and now have no path.
   std::vector<ClientKey> update_paths(std::vector<ProtocolPaths> local_paths,
                                       const proto::PeerStatus* partner, const PoolState* state);
   void record_disconnect(const ProtocolTraits& traits, const HostPath& path);
+  // Returns the clients that have reached only the partner so far, each of them once.
+  std::vector<ClientKey> take_arrived_clients();
 
   // For PeerStatus.host_paths.
   [[nodiscard]] const std::string& get_encoded_paths() const { return encoded_paths_; }
@@ -67,7 +69,8 @@ class PathTable {
     ClientPaths paths;
     ClientPaths previous_paths;
     bool has_lost_path = false;     // It has lost a path without disconnecting on purpose.
-    bool has_disconnected = false;  // From this controller, on purpose.
+    bool has_disconnected = false;  // From either controller, on purpose.
+    bool has_arrived = false;  // It has had a direct path, or take_arrived_clients() returned it.
     TimePoint creation_time;
     TimePoint change_time;  // Of paths.
 
@@ -77,9 +80,11 @@ class PathTable {
   };
 
   Client& add_client(const ProtocolTraits& traits, const HostPath& path);
+  bool remove_outdated_disconnects();
   void encode_local_paths();
   void add_local_paths();
   void add_partner_paths();
+  Client* add_partner_client(const proto::HostPathList::Path& entry);
   void rebuild_clients(bool has_partner_failed);
   std::vector<ClientKey> remove_departed_clients();
   void update_host_names(const PoolState& state);
@@ -87,6 +92,9 @@ class PathTable {
   const Clock& clock_;
   absl::btree_map<ClientKey, Client> clients_;
   std::vector<ProtocolPaths> local_paths_;
+  // Until when each orderly disconnect from this controller is reported to the partner.
+  absl::btree_map<ClientKey, TimePoint> disconnect_expiry_times_;
+  absl::btree_set<std::string> partner_disconnects_;  // Serialized HostPathList.Path messages.
   std::string encoded_paths_;
   std::string encoded_partner_paths_;
   uint64_t partner_incarnation_ = 0;

@@ -102,13 +102,19 @@ void RequestRouter::update_paths() {
   for (const FrontEnd* front_end : front_ends_) {
     local_paths.push_back({front_end->get_traits(), front_end->list_paths()});
   }
-  const std::vector<PathTable::ClientKey> departed_clients =
-      paths_.update_paths(std::move(local_paths), callbacks_.find_partner_status(), state_);
-  for (const auto& [protocol, credential_id, client_id] : departed_clients) {
-    for (FrontEnd* front_end : front_ends_) {
-      if (front_end->get_traits().name == protocol) front_end->handle_host_departure(credential_id);
+  const auto notify_front_ends = [this](const std::vector<PathTable::ClientKey>& clients,
+                                        void (FrontEnd::*handler)(CredentialId)) {
+    for (const auto& [protocol, credential_id, client_id] : clients) {
+      for (FrontEnd* front_end : front_ends_) {
+        if (front_end->get_traits().name == protocol) (front_end->*handler)(credential_id);
+      }
     }
-  }
+  };
+  notify_front_ends(
+      paths_.update_paths(std::move(local_paths), callbacks_.find_partner_status(), state_),
+      &FrontEnd::handle_host_departure);
+  if (is_serving())
+    notify_front_ends(paths_.take_arrived_clients(), &FrontEnd::handle_host_arrival);
 }
 
 void RequestRouter::publish_target_uuid() {

@@ -1,4 +1,4 @@
-"""No planned operation takes the last path of an NVMe host. A manager runs in every test."""
+"""No planned operation takes a host's last path. A manager runs in every test."""
 
 import subprocess
 import time
@@ -6,7 +6,8 @@ import time
 import pytest
 
 from harness.cluster import COMMAND_TIMEOUT_SECONDS, CONTROLLERS
-from harness.host_paths import POOL, wait_for_path_states
+from harness.gateway import Gateway
+from harness.host_paths import POOL, get_path_states, wait_for_path_states
 from harness.nvme_initiator import SUCCESS, NvmeInitiator, get_namespace_id
 from harness.waiting import wait_until
 
@@ -109,3 +110,51 @@ def test_volume_moves_only_after_its_host_has_disconnected_both_paths(cluster):
     paths[1].disconnect()
     wait_for_path_states(cluster)
     wait_until(lambda: cluster.run(*move, expected_status=None).returncode == 0, "the volume moves")
+
+
+def test_host_that_has_reached_only_the_partner_blocks_a_move_until_it_disconnects(cluster):
+    # This host keeps the pool from following db1.
+    other_path = create_initiator(cluster, "other").connect_path("pair0-a")
+    initiator = create_initiator(cluster, "db1")
+    path = initiator.connect_path("pair0-b")
+    wait_for_path_states(cluster, db1=[DOWN, LIVE], other=[LIVE, DOWN])
+    move = ("volume", "move", "db1", "--to", "pair0-b")
+    assert "'db1'" in cluster.run(*move, expected_status=1).stderr
+    path.drop_connections()
+    wait_for_path_states(cluster, other=[LIVE, DOWN])
+    assert "may be reconnecting" in cluster.run(*move, expected_status=1).stderr
+
+    initiator.connect_path("pair0-b").disconnect()
+    wait_until(lambda: cluster.run(*move, expected_status=None).returncode == 0, "the volume moves")
+    assert other_path.write_sector(get_namespace_id(cluster, "other"), b"a") == SUCCESS
+
+
+def test_read_only_gateway_is_a_host_before_its_first_read(cluster):
+    with Gateway(cluster, [cluster.create_volume("data")], "--read-only") as gateway:
+        wait_until(lambda: list(get_path_states(cluster).values()) == [[LIVE, LIVE]],
+                   "the gateway has both paths")
+        [name] = get_path_states(cluster)
+        assert name.endswith(str(gateway.socket_path))
+    wait_for_path_states(cluster)
+
+
+def test_operator_overrides_only_the_veto_of_a_host(cluster):
+    option = "--ignore-host-paths"
+    # Each host vetoes one direction, so the pool follows neither.
+    paths = [create_initiator(cluster, name).connect_path(controller)
+             for name, controller in zip(("db1", "db2"), CONTROLLERS)]
+    wait_for_path_states(cluster, db1=[LIVE, DOWN], db2=[DOWN, LIVE])
+    cluster.run("takeover", "pair0-a", option)
+    assert paths[1].write_sector(get_namespace_id(cluster, "db2"), b"a") == SUCCESS
+    cluster.wait_for_pools(takeover_possible=True)
+    assert "'db2'" in cluster.run("giveback", "pair0-a", "--timeout", "1s",
+                                  expected_status=1).stderr
+    cluster.run("giveback", "pair0-a", option)
+    assert paths[0].write_sector(get_namespace_id(cluster, "db1"), b"a") == SUCCESS
+    cluster.wait_for_pools(takeover_possible=True)
+    cluster.run("rolling-restart", option)
+
+    cluster.run_dev("cut-link", "pair0")
+    cluster.wait_for_pools(state="online", mirror_state="stale")
+    refusal = cluster.run("takeover", "pair0-a", option, "--timeout", "1s", expected_status=1)
+    assert "stale" in refusal.stderr and get_owner(cluster) == "pair0-a"

@@ -78,7 +78,7 @@ void Target::handle_serving_start(const proto::OwnerAnnouncement& /*announcement
 // After a handover, every journaled request has been answered, so the others had no effect and the
 // host can retry them. Otherwise their outcome is unknown, which no completion can express.
 void Target::handle_serving_stop(bool is_handover) {
-  departure_sessions_.clear();
+  notification_sessions_.clear();
   ++subsystem_.ana_change_count;
   for (auto& [id, association] : associations_) {
     if (!is_handover) association.close("this controller lost the pool");
@@ -86,27 +86,39 @@ void Target::handle_serving_stop(bool is_handover) {
   }
 }
 
+void Target::handle_host_arrival(CredentialId credential_id) {
+  open_notification_session(credential_id, /*is_departure=*/false);
+}
+
 void Target::handle_host_departure(CredentialId credential_id) {
+  open_notification_session(credential_id, /*is_departure=*/true);
+}
+
+void Target::open_notification_session(CredentialId credential_id, bool is_departure) {
+  if (!subsystem_.port.is_serving()) return;
   const auto& view = subsystem_.port.get_access_view();
-  if (!subsystem_.port.is_serving() || !view) return;
+  if (!view) return;
   const auto host = std::ranges::find(view->hosts, credential_id, [](const HostView& other) {
     return other.record.credential_id();
   });
   if (host == view->hosts.end()) return;
-  auto& session = departure_sessions_[credential_id] = create_host_session(
-      subsystem_, get_host_identity(*host), [] {}, [](const Error& /*error*/) {});
-  session->open();
+  NotificationSession& notification = notification_sessions_[credential_id];
+  notification.is_departure = is_departure;
+  notification.session = create_host_session(
+      subsystem_, get_host_identity(*host),
+      [this] { subsystem_.cleanup_timer->start(Duration::zero()); }, [](const Error& /*error*/) {});
+  notification.session->open();
 }
 
-void Target::close_departure_sessions() {
-  std::erase_if(departure_sessions_, [this](const auto& entry) {
-    const auto& [credential_id, session] = entry;
+void Target::close_notification_sessions() {
+  std::erase_if(notification_sessions_, [this](const auto& entry) {
+    const auto& [session, is_departure] = entry.second;
     if (!session->can_submit()) return false;
     const bool has_returned =
         std::ranges::any_of(std::views::values(associations_), [&entry](const Association& other) {
           return other.has_session() && other.get_host()->credential_id == entry.first;
         });
-    session->close(/*is_final=*/!has_returned);
+    session->close(/*is_final=*/is_departure && !has_returned);
     return true;
   });
 }
@@ -296,6 +308,7 @@ void Target::close_queue(Queue& queue, std::string_view reason) const {
 }
 
 void Target::destroy_closed_connections() {
+  close_notification_sessions();
   for (auto& [id, association] : associations_) association.release_unused_session();
   std::erase_if(queues_, [](const auto& entry) {
     const Queue& queue = entry.second;
@@ -314,7 +327,6 @@ void Target::update_view() {
 }
 
 void Target::handle_tick() {
-  close_departure_sessions();
   update_view();
   for (auto& [id, association] : associations_) association.handle_tick(kTickInterval);
   for (auto& [id, queue] : queues_) {

@@ -17,9 +17,17 @@ class Target final : public FrontEnd {
   [[nodiscard]] std::vector<HostPath> list_paths() const override;
   void handle_serving_start(const proto::OwnerAnnouncement& announcement) override;
   void handle_serving_stop(bool is_handover) override;
+  void handle_host_arrival(CredentialId credential_id) override;
   void handle_host_departure(CredentialId credential_id) override;
 
  private:
+  // Exists only to tell the pool that a host without an association here has arrived or left. Each
+  // session pins its host, and only a final close releases it. See PinnedHosts.
+  struct NotificationSession {
+    std::unique_ptr<PoolSession> session;
+    bool is_departure;
+  };
+
   void add_connection(std::unique_ptr<Stream> stream);
   void handle_command(Queue& queue, const Command& command, ByteSpan data);
   void pass_command(Queue& queue, const Command& command, ByteSpan data);
@@ -39,15 +47,15 @@ class Target final : public FrontEnd {
   void close_queue(Queue& queue, std::string_view reason) const;
   void destroy_closed_connections();
   void update_view();
-  void close_departure_sessions();
+  void open_notification_session(CredentialId credential_id, bool is_departure);
+  void close_notification_sessions();
   void handle_tick();
 
   Subsystem subsystem_;
   size_t controller_index_;
   std::map<uint64_t, Queue> queues_;              // Oldest first.
   std::map<uint64_t, Association> associations_;  // Oldest first.
-  // Each exists only to tell the pool that its host has left.
-  std::map<CredentialId, std::unique_ptr<PoolSession>> departure_sessions_;
+  std::map<CredentialId, NotificationSession> notification_sessions_;
   uint64_t next_id_ = 0;
   uint16_t controller_counter_ = 0;
   PeriodicTimer tick_timer_;
