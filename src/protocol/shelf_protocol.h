@@ -1,6 +1,6 @@
 // The protocol between a controller and the disks that one pool has in one shelf.
 //
-// Control requests (kInspect, kReserve, kWriteMailbox and the opcodes from kInstallDisk on) execute
+// Control requests (kInspect, kReserve, kWriteMailbox and opcodes 10 to 12) execute
 // one at a time, in order of arrival, and report only durable state. Other requests complete in any
 // order.
 #pragma once
@@ -50,6 +50,8 @@ enum class ShelfOpcode : uint16_t {
   // From an operator, without a reservation. Extends each working data disk to offset bytes, and
   // invalidates the session token. Answered with proto::ShelfState.
   kGrowDisks = 12,
+  // Only checks the epoch and the session token. It is not a control request.
+  kCheckSession = 13,
 };
 
 // The body of a kShelfRequest frame, followed by the payload.

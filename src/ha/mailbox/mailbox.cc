@@ -259,7 +259,21 @@ void Mailbox::grant_votes_to_repaired_shelves() {
   }
 }
 
+// A shelf announces a change of its disks by revoking the session token. One that does not vote
+// gets no heartbeat that would show this, and its repair may be waiting for those disks.
+void Mailbox::check_repairing_sessions() {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (!repairs_[index] || is_session_check_pending_[index]) continue;
+    is_session_check_pending_.set(index);
+    reservation_.send_request(index, {.opcode = ShelfOpcode::kCheckSession}, {},
+                              [this, index](const Result<ByteSpan>& /*reply*/) {
+                                is_session_check_pending_.reset(index);
+                              });
+  }
+}
+
 void Mailbox::send_heartbeat() {
+  check_repairing_sessions();
   for (size_t index = 0; index < kShelfCount; ++index) send_broadcast_request(checks_, index);
 }
 

@@ -70,6 +70,7 @@ class Mailbox {
   void handle_acknowledgement(Broadcast& broadcast, size_t shelf_index, uint64_t number);
   void grant_votes_to_repaired_shelves();
   void send_heartbeat();
+  void check_repairing_sessions();
 
   Runtime& runtime_;
   PoolLocator pool_;
@@ -88,6 +89,7 @@ class Mailbox {
     std::optional<uint64_t> record_version;  // The first record with such a checkpoint.
   };
   std::array<std::optional<Repair>, kShelfCount> repairs_;
+  std::bitset<kShelfCount> is_session_check_pending_;
 
   Condition condition_;
   ShelfReservation reservation_;

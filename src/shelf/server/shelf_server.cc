@@ -89,6 +89,9 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
       case ShelfOpcode::kKeepalive:
         send_status(request, {});
         return;
+      case ShelfOpcode::kCheckSession:
+        send_status(request, disks_.check_session(request));
+        return;
       case ShelfOpcode::kCheckReservation: {
         const Status status = disks_.check_session(request);
         send_status(request, status ? disks_.record_heartbeat() : status);

@@ -96,6 +96,25 @@ TEST(MutationTest, ARolledBackLogDiskLosesWritesWithoutTheWriteGeneration) {
               testing::ContainsRegex(kLostWritePattern));
 }
 
+TEST(ScenarioTest, TheOwnerLearnsOfDisksThatRecoverDuringTheRepairOfTheirShelf) {
+  expect_pass_with_probe("shelf.failed_disk_recovered", [](Scenario& scenario) {
+    scenario.set_checkpoints_blocked(true);
+    SimulatedShelf& shelf = scenario.cluster.get_shelf(0);
+    shelf.kill();
+    shelf.get_storage().remove_all_files();
+    shelf.get_storage().get_conditions() = {.read_failure_probability = 1,
+                                            .failing_path_substring = "data"};
+    shelf.start();
+    scenario.run_until_probe("mailbox.repair_started");
+    shelf.get_storage().get_conditions() = {};
+    scenario.run_until_probe("shelf.failed_disk_recovered");
+    const uint64_t finished_count = get_test_hooks().probe_counts["mailbox.repair_finished"];
+    scenario.run_until_probe("shelf.session_expired");
+    EXPECT_EQ(get_test_hooks().probe_counts["mailbox.repair_finished"], finished_count);
+    scenario.set_checkpoints_blocked(false);
+  });
+}
+
 TEST(ScenarioTest, DisksThatAreRolledBackBeyondParityAreLeftUnchanged) {
   expect_pass_with_probe("stripes.disk_generation_outdated", [](Scenario& scenario) {
     std::array<StorageSnapshot, 2> old_images;
