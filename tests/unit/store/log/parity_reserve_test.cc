@@ -10,6 +10,10 @@ struct PoolShape {
   size_t data_disks_per_shelf;
 };
 
+void PrintTo(const PoolShape& shape, std::ostream* output) {
+  *output << shape.capacity_mib << "MiB_" << shape.data_disks_per_shelf << "DisksPerShelf";
+}
+
 PoolConfig make_reserved_pool(PoolShape shape) {
   PoolConfig pool{.name = "pool",
                   .capacity_bytes = shape.capacity_mib * kMiB,
@@ -56,7 +60,8 @@ TEST_P(ParityReserveTest, PoolThatFillsWithAShelfDownKeepsParity) {
 INSTANTIATE_TEST_SUITE_P(Shapes, ParityReserveTest,
                          testing::Values(PoolShape{8, 1}, PoolShape{8, 2}, PoolShape{32, 1},
                                          PoolShape{32, 2}, PoolShape{32, 3}, PoolShape{32, 4},
-                                         PoolShape{32, 8}));
+                                         PoolShape{32, 8}),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace pairstore
