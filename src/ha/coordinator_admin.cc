@@ -40,6 +40,9 @@ proto::PoolStatus Coordinator::get_status() const {
   for (const auto& shelf : shelves_) status.add_shelf_problems(shelf->get_problem());
   if (!is_serving()) {
     status.set_takeover_obstacle(standby_.describe_obstacle());
+    if (const Status& readiness = standby_.get_readiness(); !readiness) {
+      status.set_takeover_obstacle_code(std::to_underlying(readiness.error().code));
+    }
     for (size_t index = 0; index < kShelfCount; ++index) {
       status.add_shelves(standby_.get_reader().get_shelf_state(index)
                              ? proto::PoolStatus::SHELF_STATE_UP

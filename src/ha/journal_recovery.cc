@@ -174,7 +174,7 @@ Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint)
   return scan_from_head(clock, ring);
 }
 
-Task<Status> repair_scanned_journal(const NodeContext& node) {
+Task<Status> repair_scanned_journal(const NodeContext& node, const proto::MailboxRecord& record) {
   if (is_mutation_enabled("journal-acknowledged-position")) co_return Status();
   JournalRing& ring = node.replica.get_ring();
   const JournalPosition acknowledged = node.replica.journal.get_acknowledged_position();
@@ -186,8 +186,9 @@ Task<Status> repair_scanned_journal(const NodeContext& node) {
       co_return make_error(ErrorCode::kDataLoss,
                            "the journal of {0} is damaged at LSN {1}, but it has acknowledged LSN "
                            "{2}; start {3}, or if that journal is damaged too, run `pairstore "
-                           "takeover {3} --accept-data-loss`",
-                           node.get_name(), damaged_lsn, acknowledged.lsn, node.get_partner_name());
+                           "takeover {4} --accept-data-loss`",
+                           node.get_name(), damaged_lsn, acknowledged.lsn, node.get_partner_name(),
+                           record.current_owner());
     }
     record_probe("recovery.record_repaired");
     ++ring.get_damage_table().get_counters().repaired_range_count;

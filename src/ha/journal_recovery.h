@@ -15,7 +15,7 @@ Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint)
 // Extends the replica's scanned ring over damaged records, with their copies in the partner's
 // journal. Fails with kDataLoss if it still ends before a record that this journal has
 // acknowledged.
-Task<Status> repair_scanned_journal(const NodeContext& node);
+Task<Status> repair_scanned_journal(const NodeContext& node, const proto::MailboxRecord& record);
 
 // Completes a scanned ring from the disk log, and returns a position such that the ring has every
 // committed record if it contains that position: record.committed(), or fallback if no copy of the

@@ -211,7 +211,7 @@ Task<Status> Standby::evaluate_readiness(const proto::MailboxRecord& record) {
     co_await scan_journal(node_.runtime, node_.replica.get_ring(), checkpoint);
     scanned_checkpoint_ = checkpoint;
   }
-  const Status intact = co_await repair_scanned_journal(node_);
+  const Status intact = co_await repair_scanned_journal(node_, record);
   if (record.is_disk_log_complete()) co_return Status();
   co_return intact ? check_journal_complete(node_, record) : intact;
 }

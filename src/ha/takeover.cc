@@ -53,7 +53,7 @@ Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecor
   if (request.accept_data_loss || record.is_disk_log_complete()) return {};
   if (is_in_sync(record)) {
     if (has_current_journal_id(node, record)) return {};
-    return make_error(ErrorCode::kFailedPrecondition,
+    return make_error(ErrorCode::kDataLoss,
                       "the journal of {} is not current: it was replaced, or its machine lost "
                       "power; start {}, or if that journal is lost too, run `pairstore takeover {} "
                       "--accept-data-loss`",
@@ -153,7 +153,7 @@ Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
   if (replica.is_indexed) co_return check_journal_complete(node, adopted);
 
   co_await scan_journal(node.runtime, replica.get_ring(), checkpoint);
-  const Status intact = co_await repair_scanned_journal(node);
+  const Status intact = co_await repair_scanned_journal(node, adopted);
   const Status local_status = intact ? check_journal_complete(node, adopted) : intact;
   if (is_in_sync(adopted)) {
     if (!adopted.is_disk_log_complete()) {

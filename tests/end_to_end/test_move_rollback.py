@@ -62,9 +62,8 @@ def roll_back_pair(cluster: Cluster, pair: str, *further_victims: str) -> None:
         (cluster.directory / controller / "journal").unlink()
     limit_checkpoints(cluster, pair, "0")
     cluster.run_dev("start", *controllers)
-    # The first command leaves the other controller's pool offline.
-    cluster.run("takeover", controllers[0], "--accept-data-loss", expected_status=1)
-    cluster.run("takeover", controllers[1], "--accept-data-loss")
+    for failed_controller in controllers:
+        cluster.run("takeover", failed_controller, "--accept-data-loss")
 
 
 def start_move_and_wait_for_commit(cluster: Cluster, slow_pair: str) -> None:

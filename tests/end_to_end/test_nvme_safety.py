@@ -46,7 +46,7 @@ def accept_data_loss(cluster):
     for controller in CONTROLLERS:
         (cluster.directory / controller / "journal").unlink()
     cluster.run_dev("start", *CONTROLLERS, *WATCHDOGS)
-    cluster.run("takeover", "pair0-a", "--accept-data-loss", expected_status=1)  # One pool of two.
+    cluster.run("takeover", "pair0-a", "--accept-data-loss")
     cluster.run("takeover", "pair0-b", "--accept-data-loss")
     cluster.run("takeover", "pair0-a")
     cluster.wait_for_pools(state="online", current_owner="pair0-b")

@@ -107,17 +107,9 @@ def test_data_loss_that_the_mailbox_cannot_show_is_reported_as_unknown(cluster):
     cluster.run_dev("kill", *CONTROLLERS)
     (cluster.directory / "pair0-b" / "journal").unlink()
     cluster.run_dev("start", "pair0-b")
-    # The flag does not cover the pool of pair0-b, which the journal of pair0-a can still recover.
-    result = cluster.run("takeover", "pair0-a", "--accept-data-loss", expected_status=1)
-    assert "an unknown number of later acknowledged writes may be lost" in result.stdout
-    assert not re.search(r"\b0 bytes", result.stdout)
-    assert "`pairstore takeover pair0-b --accept-data-loss`" in result.stderr
-    assert [pool["state"] for pool in cluster.get_pools()] == ["online", "offline"]
-
-    # The owner accepts the loss itself. Only the move of the other pool to pair0-a fails.
-    report = cluster.run("takeover", "pair0-b", "--accept-data-loss", expected_status=1).stdout
-    assert "pair0-b-pool0 is online on pair0-b; pool pair0-b-pool0 was rolled back" in report
-    cluster.wait_for_pools(state="online", current_owner="pair0-b")
+    report = cluster.run("takeover", "pair0-a", "--accept-data-loss").stdout
+    assert "an unknown number of later acknowledged writes may be lost" in report
+    assert not re.search(r"\b0 bytes", report)
 
 
 @pytest.mark.parametrize("first, second", [CONTROLLERS, CONTROLLERS[::-1]])

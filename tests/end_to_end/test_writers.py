@@ -100,8 +100,7 @@ def accept_data_loss(cluster):
     cluster.run_dev("start", *CONTROLLERS)
     wait_until(lambda: all(cluster.get_node(name)["state"] == "up" for name in CONTROLLERS))
     for controller in CONTROLLERS:
-        # Each command recovers one pool, and fails for the other.
-        cluster.run("takeover", controller, "--accept-data-loss", expected_status=None)
+        cluster.run("takeover", controller, "--accept-data-loss")
     cluster.wait_for_pools(state="online")
 
 

@@ -61,7 +61,7 @@ def test_reconnected_host_gets_errors_after_a_data_loss(host):
     for controller in CONTROLLERS:
         (cluster.directory / controller / "journal").unlink()
     cluster.run_dev("start", "pair0-b")
-    cluster.run("takeover", "pair0-a", "--accept-data-loss", expected_status=None)
+    cluster.run("takeover", "pair0-a", "--accept-data-loss")
     cluster.wait_for_pools("pair0-a", state="online")
 
     assert "failed" in guest.run(f"{write_command} || echo failed")

@@ -1,5 +1,7 @@
 #include "manager/admin/pool_move.h"
 
+#include <set>
+
 #include "manager/admin/admin_client.h"
 #include "manager/admin/host_path_report.h"
 #include "runtime/condition.h"
@@ -11,42 +13,73 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 // How long a move waits for a retryable obstacle other than a resync or a host, such as a
 // controller that is still starting.
 constexpr Duration kObstacleTimeout = std::chrono::seconds(8);
+// A controller accepts a data loss itself only after its partner, whose journal may be intact, has
+// been absent for this long.
+constexpr Duration kPartnerAbsenceTimeout = std::chrono::seconds(5);
+static_assert(kPartnerAbsenceTimeout < kObstacleTimeout);
 
 class PoolMover {
  public:
   PoolMover(Runtime& runtime, size_t destination_index, MoveOptions options)
       : runtime_(runtime), destination_index_(destination_index), options_(std::move(options)) {}
 
-  // If is_takeover is set, a pool that the destination owns but cannot serve is an error only in a
-  // recovery, and one that it serves stops waiting for an unresponsive mirror.
+  // If is_takeover is set, a pool that the destination owns but cannot serve is no error, unless a
+  // recovery finds nothing else to do, and one that it serves stops waiting for an unresponsive
+  // mirror.
   Task<MoveResults> move_pools(const std::vector<PoolLocator>& pools, bool is_takeover) {
     std::vector<Task<Result<std::string>>> moves;
     moves.reserve(pools.size());
     for (const PoolLocator& pool : pools) moves.push_back(move_pool(pool, is_takeover));
     MoveResults results;
     for (const auto& move : moves) results.push_back(co_await move);
+    if (is_recovery()) co_await reevaluate_failures(pools, results);
     co_return results;
   }
 
  private:
+  // A recovery that has brought a pool online fails only if a pool of the source stays offline.
+  Task<> reevaluate_failures(const std::vector<PoolLocator>& pools, MoveResults& results) {
+    MoveResults reevaluated = results;
+    bool has_recovered_pool = false;
+    for (size_t index = 0; index < pools.size(); ++index) {
+      const std::string& name = pools[index].get_pool().name;
+      if (!results[index]) {
+        const PoolView view =
+            co_await fetch_pool_view(runtime_, pools[index], kDefaultStatusTimeout);
+        if (!view.get_offline_reason().empty()) {
+          if (!belongs_to_source(view)) reevaluated[index] = describe_offline_pool(view);
+          continue;
+        }
+        reevaluated[index] =
+            fmt::format("{} is online on {}; {}", name, view.record.current_owner(),
+                        results[index].error().message);
+      }
+      has_recovered_pool = has_recovered_pool || offline_pool_names_.contains(name);
+    }
+    if (has_recovered_pool) results = std::move(reevaluated);
+  }
+
   Task<Result<std::string>> move_pool(PoolLocator pool, bool is_takeover) {
     const std::string& name = pool.get_pool().name;
     const std::string& destination = pool.get_pair().controllers[destination_index_].name;
     const TimePoint deadline = runtime_.get_time() + options_.timeout;
     TimePoint last_progress_time = runtime_.get_time();
+    TimePoint last_contact_time = runtime_.get_time();
     Duration obstacle_timeout = kObstacleTimeout;
     std::string loss_report;
     std::string last_obstacle;
     while (true) {
       const PoolView view = co_await fetch_pool_view(runtime_, pool, kDefaultStatusTimeout);
-      if (view.get_server_index() == destination_index_ ||
-          (view.get_server_index() && !loss_report.empty() && !view.replies[destination_index_])) {
+      if (!view.get_offline_reason().empty()) offline_pool_names_.insert(name);
+      if (is_destination_running(view)) last_contact_time = runtime_.get_time();
+      if (is_move_finished(view, !loss_report.empty())) {
         co_return co_await finish_move(view, is_takeover, loss_report);
       }
       if (is_takeover && !is_recovery() && is_blocked_on_destination(view)) {
-        co_return fmt::format("{} is unchanged and offline: {}", name, view.get_offline_reason());
+        co_return describe_offline_pool(view);
       }
-      const Result<proto::AdminReply> reply = co_await request_move(view, is_takeover);
+      const Result<proto::AdminReply> reply =
+          co_await request_move(view, is_takeover, last_contact_time);
       if (reply && !reply->message().empty()) loss_report += "; " + reply->message();
       if (reply || is_resyncing(view)) last_progress_time = runtime_.get_time();
       obstacle_timeout = std::max(obstacle_timeout, get_obstacle_timeout(view));
@@ -66,9 +99,10 @@ class PoolMover {
     }
   }
 
-  Task<Result<proto::AdminReply>> request_move(const PoolView& view, bool is_takeover) {
+  Task<Result<proto::AdminReply>> request_move(const PoolView& view, bool is_takeover,
+                                               TimePoint last_contact_time) {
     proto::AdminRequest request;
-    if (can_accept_loss_only_on_source(view)) {
+    if (can_accept_loss_only_on_source(view, last_contact_time)) {
       request.mutable_take_over()->set_accept_data_loss(true);
       co_return co_await send_admin_request(runtime_, view.pool, 1 - destination_index_, request,
                                             options_.timeout);
@@ -127,15 +161,36 @@ class PoolMover {
     co_return fmt::format("{} is online on {}{}", name, view.record.current_owner(), loss_report);
   }
 
-  // An operator who gives a recovery flag expects that the pair's pools are online afterwards.
+  static std::string describe_offline_pool(const PoolView& view) {
+    return fmt::format("{} is unchanged and offline: {}", view.pool.get_pool().name,
+                       view.get_offline_reason());
+  }
+
   bool is_recovery() const { return options_.from_disk_log || options_.accept_data_loss; }
 
-  // Without its partner, an owner with a gap has no other way to serve its pool again.
-  bool can_accept_loss_only_on_source(const PoolView& view) const {
+  // A source that has accepted a data loss itself keeps the pool.
+  bool is_move_finished(const PoolView& view, bool has_lost_data) const {
+    return view.get_server_index() == destination_index_ ||
+           (view.get_server_index() && has_lost_data && !view.replies[destination_index_]);
+  }
+
+  // The destination may reach the source although it does not answer this machine.
+  bool is_destination_running(const PoolView& view) const {
     const Result<proto::PoolStatus>& source = view.replies[1 - destination_index_];
-    return options_.accept_data_loss && !view.replies[destination_index_] && source &&
-           !view.get_server_index() && !is_owned_by_destination(view) &&
-           source->takeover_obstacle().contains("--accept-data-loss");
+    return view.replies[destination_index_] || (source && source->is_link_up());
+  }
+
+  // Without its partner, an owner with a gap has no other way to serve its pool again.
+  bool can_accept_loss_only_on_source(const PoolView& view, TimePoint last_contact_time) const {
+    const Result<proto::PoolStatus>& source = view.replies[1 - destination_index_];
+    return options_.accept_data_loss && source && !is_owned_by_destination(view) &&
+           source->takeover_obstacle_code() == std::to_underlying(ErrorCode::kDataLoss) &&
+           runtime_.get_time() - last_contact_time >= kPartnerAbsenceTimeout;
+  }
+
+  bool belongs_to_source(const PoolView& view) const {
+    return view.pool.get_pool().home_owner_index != destination_index_ ||
+           !is_owned_by_destination(view);
   }
 
   bool is_owned_by_destination(const PoolView& view) const {
@@ -164,6 +219,7 @@ class PoolMover {
   Runtime& runtime_;
   size_t destination_index_;
   MoveOptions options_;
+  std::set<std::string> offline_pool_names_;  // The pools that were offline at some time.
 };
 
 }  // namespace
