@@ -99,8 +99,8 @@ Task<> AdminService::answer_request(Connection& connection, proto::AdminRequest 
   connection.send_message(FrameType::kAdminReply, reply);
 }
 
-// The partner learns of a new session, or after a restart of every session, from the host's next
-// keepalive. That delay must not look like a missing path.
+// A new path is known here only after the partner's next heartbeat, and that of a 0.1.0 client only
+// after its next keepalive. That delay must not look like a missing path.
 Task<> AdminService::wait_for_host_paths() {
   const Settings::Detection& detection = options_.pool.get_settings().detection;
   const TimePoint deadline = clock_.get_time() + detection.host_timeout;

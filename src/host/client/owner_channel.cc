@@ -35,6 +35,20 @@ void OwnerChannel::send_request(const HostRequest& request, ByteSpan payload) {
                                       {view_struct_bytes(request), payload});
 }
 
+// A controller counts a path only once it knows its client ID, and planned operations wait for
+// that.
+void OwnerChannel::set_keepalive_client_id(ClientId client_id) {
+  if (std::exchange(keepalive_client_id_, client_id) == client_id || client_id == 0) return;
+  for (const Path& path : paths_) {
+    if (path.connection && path.announcement) send_keepalive(path);
+  }
+}
+
+void OwnerChannel::send_keepalive(const Path& path) const {
+  const HostRequest keepalive{.client_id = keepalive_client_id_, .opcode = HostOpcode::kKeepalive};
+  path.connection->send_frame(FrameType::kHostRequest, {view_struct_bytes(keepalive)});
+}
+
 void OwnerChannel::reject_reply(Error error) {
   owner_path_->connection->close_with_error(std::move(error));
 }
@@ -125,6 +139,7 @@ void OwnerChannel::handle_announcement(Path& path, proto::OwnerAnnouncement anno
     data_generation_ = announcement.data_generation();
   }
   has_ever_connected_ = true;
+  if (!path.announcement && keepalive_client_id_ != 0) send_keepalive(path);
   path.announcement = std::move(announcement);
   path.error.reset();
   path.is_refused = false;
@@ -184,7 +199,6 @@ Status OwnerChannel::check_handshakes() const {
 
 void OwnerChannel::handle_tick() {
   const Duration interval = host_timeout_ / kTicksPerHostTimeout;
-  const HostRequest keepalive{.client_id = keepalive_client_id_, .opcode = HostOpcode::kKeepalive};
   for (Path& path : paths_) {
     path.path_inactivity.add_tick(interval);
     path.connection_inactivity.add_tick(interval);
@@ -193,7 +207,7 @@ void OwnerChannel::handle_tick() {
       handle_close(path, {ErrorCode::kTimeout,
                           fmt::format("no answer for {}", format_duration(host_timeout_))});
     } else if (path.announcement) {
-      path.connection->send_frame(FrameType::kHostRequest, {view_struct_bytes(keepalive)});
+      send_keepalive(path);
     }
   }
   if (!is_closed_) update_relay();

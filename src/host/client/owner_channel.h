@@ -33,7 +33,7 @@ class OwnerChannel {
   void send_request(const HostRequest& request, ByteSpan payload);
   // Replaces the connection to the owner, which has sent an invalid reply.
   void reject_reply(Error error);
-  void set_keepalive_client_id(ClientId client_id) { keepalive_client_id_ = client_id; }
+  void set_keepalive_client_id(ClientId client_id);
   // Closes every connection. No callback follows.
   void close();
 
@@ -68,6 +68,7 @@ class OwnerChannel {
   void handle_close(Path& path, const Error& error);
   [[nodiscard]] Status check_handshakes() const;
   void handle_tick();
+  void send_keepalive(const Path& path) const;
   void select_owner_path(bool is_new_epoch);
   void update_relay();
   void report_failure(const Error& error);

@@ -141,5 +141,16 @@ TEST_F(HostPathsTest, PoolFollowsARelayedNativeHostAlthoughTheManagerReachesTheO
   EXPECT_FALSE(client.get_statistics().is_relayed);
 }
 
+TEST_F(HostPathsTest, NativeHostShowsItsPathsBeforeItsFirstPeriodicKeepalive) {
+  const Settings::Detection& detection = cluster_.get_pool().get_settings().detection;
+  simulation::Process& process = world_.add_process("native");
+  PoolClient& client = process.adopt_object(create_pool_client(process, cluster_.get_pool()));
+  ASSERT_TRUE(world_.run_task(simulation::read_volume(client, kVolumeId, 0, kBlockSize)));
+  world_.run_for(detection.host_timeout / 5);
+  const proto::PoolStatus status = cluster_.get_controller(0).get_status();
+  ASSERT_EQ(status.hosts_size(), 1);
+  EXPECT_EQ(status.hosts(0).partner_path(), proto::PATH_STATE_LIVE);
+}
+
 }  // namespace
 }  // namespace pairstore::nvme

@@ -153,7 +153,8 @@ TEST_F(PoolClientTest, SendsKeepalivesToBothControllers) {
   open_session();
   run_for(cluster_.settings.detection.host_timeout);
   for (const auto& controller : controllers_) {
-    EXPECT_EQ(controller->keepalive_client_ids, std::vector(4, kClientId));
+    // One when the session opens, and four periodic ones.
+    EXPECT_EQ(controller->keepalive_client_ids, std::vector(5, kClientId));
   }
 }
 
