@@ -43,9 +43,8 @@ void AdminQueue::set_namespaces(NamespaceMap namespaces) {
 
 // A successful Flush would confirm writes, or a whole volume, that a data loss has discarded.
 StatusCode AdminQueue::check_namespace_access(uint32_t namespace_id) const {
-  constexpr uint32_t kBroadcastNamespaceId = UINT32_MAX;
   const auto is_refused = [](const auto& entry) { return entry.second.is_refused; };
-  if (namespace_id == kBroadcastNamespaceId) {
+  if (namespace_id == kAllNamespaces) {
     return std::ranges::any_of(namespaces_, is_refused) ? StatusCode::kAccessDenied
                                                         : StatusCode::kSuccess;
   }
