@@ -37,5 +37,4 @@ This cannot oscillate, because the move back is vetoed by the same host.
 
 ## Left out
 
-No option overrides the veto. An operator can disconnect or unmap the host, and a controller that is
-stopped is taken over without a check.
+No option overrode the veto at first. [0400](0400-review-of-host-paths.md) adds one.
