@@ -423,6 +423,9 @@ paths:
     delete:
       summary: Cancel a move before its cutover
       x-role: administrator
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: '#/components/schemas/MoveCancellation'}}}
       responses:
         '200':
           description: Success
@@ -701,6 +704,11 @@ components:
       additionalProperties: false
       properties:
         force: {type: boolean, description: 'Fence every attached writer'}
+    MoveCancellation:
+      type: object
+      additionalProperties: false
+      properties:
+        accept_data_loss: {type: boolean, description: 'In the cutover: give up the offline destination for good'}
     Restoration:
       type: object
       additionalProperties: false
