@@ -1,12 +1,12 @@
 #include "runtime/linux/uring_disk_file.h"
 
-#include <fcntl.h>
 #include <liburing.h>
 #include <unistd.h>
 
 #include <deque>
 
 #include "base/lifetime_guard.h"
+#include "runtime/linux/disk_space.h"
 #include "runtime/linux/errno_error.h"
 #include "runtime/linux/files.h"
 
@@ -104,12 +104,8 @@ class UringDiskFile final : public DiskFile, private EventSource {
     if (Status status = check_intact(); !status) return status;
     const int descriptor = file_.descriptor.get();
     const auto new_size = static_cast<off_t>(std::max(size_bytes, file_.size_bytes));
-    // A file system without the reservation, such as NFS 3, leaves the file sparse.
-    if (allocation == DiskAllocation::kReserved &&
-        fallocate(descriptor, FALLOC_FL_KEEP_SIZE, 0, new_size) != 0 && errno != EOPNOTSUPP) {
-      const int error_number = errno;
-      return make_errno_error(fmt::format("allocate {} bytes for", new_size), file_.path,
-                              error_number);
+    if (allocation == DiskAllocation::kReserved) {
+      if (Status status = reserve_disk_space(file_, new_size); !status) return status;
     }
     if (size_bytes <= file_.size_bytes) return {};
     if (ftruncate(descriptor, new_size) != 0 || fsync(descriptor) != 0) {

@@ -1,0 +1,77 @@
+#include "runtime/linux/disk_space.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+
+#include <filesystem>
+
+#include "runtime/linux/errno_error.h"
+
+namespace pairstore {
+namespace {
+
+// The other disk files of a directory that are on one file system.
+struct SiblingDisks {
+  uint64_t unallocated_bytes = 0;
+  bool has_used_sparse_disk = false;
+};
+
+uint64_t count_unallocated_bytes(const struct stat& attributes, uint64_t size_bytes) {
+  return size_bytes - std::min<uint64_t>(size_bytes, attributes.st_blocks * S_BLKSIZE);
+}
+
+SiblingDisks measure_sibling_disks(const std::filesystem::path& path,
+                                   const struct stat& own_attributes) {
+  SiblingDisks siblings;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path.parent_path(), error), end;
+       !error && entry != end; entry.increment(error)) {
+    struct stat attributes{};
+    if (entry->path().extension() != path.extension() ||
+        stat(entry->path().c_str(), &attributes) != 0 ||
+        attributes.st_dev != own_attributes.st_dev || attributes.st_ino == own_attributes.st_ino) {
+      continue;
+    }
+    const uint64_t unallocated_bytes = count_unallocated_bytes(attributes, attributes.st_size);
+    siblings.unallocated_bytes += unallocated_bytes;
+    if (unallocated_bytes > 0 && attributes.st_blocks > 0) siblings.has_used_sparse_disk = true;
+  }
+  return siblings;
+}
+
+}  // namespace
+
+Status reserve_disk_space(const LockedFile& file, uint64_t size_bytes) {
+  const int descriptor = file.descriptor.get();
+  struct stat attributes{};
+  struct statvfs file_system{};
+  if (fstat(descriptor, &attributes) != 0 || fstatvfs(descriptor, &file_system) != 0) {
+    return make_errno_error("get the free space for", file.path);
+  }
+  const uint64_t unallocated_bytes = count_unallocated_bytes(attributes, size_bytes);
+  if (unallocated_bytes == 0) return {};
+  // The check comes first, because ext4 keeps the blocks that a failed fallocate() has allocated.
+  const SiblingDisks siblings = measure_sibling_disks(file.path, attributes);
+  const uint64_t required_bytes = unallocated_bytes + siblings.unallocated_bytes;
+  const uint64_t free_bytes = file_system.f_bavail * file_system.f_frsize;
+  // A file system without a size limit reports no blocks.
+  if (file_system.f_blocks != 0 && required_bytes > free_bytes) {
+    if (attributes.st_blocks == 0 && siblings.has_used_sparse_disk) return {};
+    return make_error(ErrorCode::kNoSpace,
+                      "cannot allocate {}: the disks of its shelf need {} more bytes, but its file "
+                      "system has {} free; add space, or set shelf.preallocate = false and restart "
+                      "the shelf",
+                      file.path, required_bytes, free_bytes);
+  }
+  // A file system without the reservation, such as NFS 3, leaves the file sparse.
+  if (fallocate(descriptor, FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size_bytes)) != 0 &&
+      errno != EOPNOTSUPP) {
+    const int error_number = errno;
+    return make_errno_error(fmt::format("allocate {} bytes for", size_bytes), file.path,
+                            error_number);
+  }
+  return {};
+}
+
+}  // namespace pairstore

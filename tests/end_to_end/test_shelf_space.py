@@ -1,0 +1,61 @@
+"""Shelves whose file systems are smaller than their disks."""
+
+import dataclasses
+import random
+
+import pytest
+
+from harness.cluster import SHELVES
+from harness.disk_files import fill_volume, has_contents
+from harness.namespace import Namespace
+from harness.redundancy import wait_for_redundancy
+from harness.releases import build_release
+from harness.waiting import wait_until
+
+CONTENTS = random.Random(1).randbytes(8 * 2**20)
+POOL = "pair0-a-pool0"
+# Each data disk fits into its file system, but the four of a shelf together do not.
+SIZES = {"pool_size": "256M", "journal_size": "8M"}
+
+
+@pytest.fixture
+def namespace():
+    namespace = Namespace()
+    yield namespace
+    namespace.close()
+
+
+@pytest.fixture
+def cluster(unstarted_cluster, namespace):
+    for shelf in SHELVES:
+        directory = unstarted_cluster.directory / shelf
+        directory.mkdir(parents=True)
+        namespace.run("mount", "-t", "tmpfs", "-o", "size=200M", "tmpfs", str(directory),
+                      input_text="")
+    with unstarted_cluster.with_prefix(namespace.command_prefix) as cluster:
+        yield cluster
+
+
+def test_released_shelves_with_overcommitted_disks_keep_working(cluster, namespace):
+    released = dataclasses.replace(cluster, binary=build_release("0.1.0") / "pairstore")
+    released.start(**SIZES)
+    fill_volume(released, released.create_volume("db", size="8M"), CONTENTS[::-1])
+    released.stop()
+    paths = [str(cluster.directory / SHELVES[0] / f"{POOL}-{disk}.disk")
+             for disk in ("mailbox", "log", "data0", "data1")]
+    namespace.run("rm", *paths, input_text="")
+    cluster.run_dev("up")
+    wait_for_redundancy(cluster)
+    assert "add space" in cluster.run("disk", "grow", expected_status=1).stderr
+    fill_volume(cluster, "db", CONTENTS)
+    wait_for_redundancy(cluster)
+    cluster.run_dev("kill", SHELVES[1])
+    assert has_contents(cluster, "db", CONTENTS)
+
+
+def test_new_shelves_that_cannot_hold_their_disks_are_refused(cluster):
+    cluster.run_dev("up", "--pool-size", SIZES["pool_size"], "--journal-size",
+                    SIZES["journal_size"], "--set", "shelf.preallocate=true", "--timeout", "1s",
+                    expected_status=1)
+    wait_until(lambda: "add space" in cluster.run("status", expected_status=None).stdout,
+               "status names the lack of space")
