@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Verifies the model at small bounds, and checks that each mutation violates a property.
-# --resync does the same for three slower runs that combine a resync with a takeover.
 # With seven bounds as arguments, verifies the model at those instead. See README.md.
 set -euo pipefail
 
@@ -12,10 +11,11 @@ RUNS="\
 none            CHECK_SAFETY                   3 3 1 0 0 0 0
 none            CHECK_SAFETY                   3 2 1 1 0 1 0
 none            CHECK_SAFETY                   2 2 1 1 1 0 1
+none            CHECK_SAFETY                   3 2 1 0 1 0 0
 none            CHECK_SAFETY                   3 2 1 0 0 0 2
 none            CHECK_SAFETY                   2 2 2 0 0 0 1
 none            CHECK_SYNC                     3 2 1 0 0 0 1
-none            CHECK_SYNC                     2 2 1 1 0 0 1
+none            CHECK_SYNC                     2 2 1 1 1 0 1
 none            CHECK_SYNC_CHANGE              3 2 1 0 0 0 0
 none            CHECK_SERVICE                  5 1 1 1 1 1 1
 none            CHECK_SERVICE                  7 1 1 0 0 0 0
@@ -27,14 +27,11 @@ one_writer      SKIP_SHELF_EPOCH_CHECK         2 2 2 0 0 0 1
 no_stale_read   SKIP_READ_OWNERSHIP_CHECK      2 2 2 0 0 0 1
 no_false_gap    SKIP_FALLBACK                  3 2 1 0 0 0 2
 no_lost_write   SKIP_FALLBACK_JOURNAL_CHECK    3 3 1 0 0 0 0
+no_false_gap    SKIP_RETAINED_JOURNAL_ID       3 2 1 0 1 0 0
 no_lost_write   SKIP_DISK_LOG_WAIT             2 2 1 0 0 0 0
 no_false_gap    SKIP_EARLIER_LOG_PARTS         3 2 1 0 0 0 1
 service_returns SKIP_ANSWERS_BEFORE_STALE      5 1 1 1 1 1 1
 no_livelock     SKIP_BACKOFF_DOUBLING          7 1 1 0 0 0 0"
-RESYNC_RUNS="\
-none            CHECK_SAFETY                   3 2 1 0 1 0 0
-none            CHECK_SYNC                     2 2 1 1 1 0 1
-no_false_gap    SKIP_RETAINED_JOURNAL_ID       3 2 1 0 1 0 0"
 
 has_expected_result() {
   if [[ $1 == none ]]; then
@@ -66,10 +63,6 @@ verify_model() {
   rm -r "$directory"
 }
 
-if [[ $* == --resync ]]; then
-  RUNS=$RESYNC_RUNS
-  shift
-fi
 if (($# == 7)); then
   STATE_STORAGE=HC4 HASH_TABLE_BITS=28 verify_model none "${SYMBOL:-CHECK_SAFETY}" "$@"
 elif (($# == 0)); then
@@ -77,6 +70,6 @@ elif (($# == 0)); then
   export SPEC_DIRECTORY STATE_STORAGE=NOCOMP HASH_TABLE_BITS=24
   xargs -L 1 -P "${PAIRSTORE_JOBS:-$(nproc)}" bash -ec 'verify_model "$@"' verify_model <<<"$RUNS"
 else
-  echo "usage: $0 [--resync | EPOCHS FAULTS WRITES CHECKPOINTS RESYNCS SHELF_LOSSES HANDOVER_EPOCH]" >&2
+  echo "usage: $0 [EPOCHS FAULTS WRITES CHECKPOINTS RESYNCS SHELF_LOSSES HANDOVER_EPOCH]" >&2
   exit 2
 fi
