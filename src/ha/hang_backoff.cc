@@ -6,9 +6,11 @@
 namespace pairstore {
 namespace {
 
-// Both are multiples of detection.peer_timeout. With its default, a pause stays below 15 s.
+// Multiples of detection.peer_timeout.
 constexpr int kMaxHangDelayFactor = 8;
 constexpr int kHangMemoryFactor = 60;
+// Keeps the pause below 15 s for a detection.peer_timeout of up to 5 s.
+constexpr Duration kMaxHangDelay = std::chrono::seconds(8);
 
 }  // namespace
 
@@ -24,7 +26,8 @@ void HangBackoff::record_owner_state(bool is_owner_hung, TimePoint now) {
 }
 
 bool HangBackoff::should_wait(TimePoint now) const {
-  return hang_start_time_ && now < *hang_start_time_ + (delay_factor_ * peer_timeout_);
+  return hang_start_time_ &&
+         now < *hang_start_time_ + std::min(delay_factor_ * peer_timeout_, kMaxHangDelay);
 }
 
 void HangBackoff::handle_epoch_end(bool was_taken_over) {
