@@ -20,11 +20,14 @@ void SimulatedController::start() {
   if (is_running() || !machine_.is_powered_on()) return;
   options_.incarnation = process_.generate_random() | 1U;
   PoolNodeOptions options = options_;
-  if (const auto [first, second] = exchanged_shelves_; first != second) {
-    reordered_config_ = *options.pool.cluster;
-    auto& shelves = reordered_config_.pairs[options.pool.pair_index].shelves;
+  if (const auto [first, second] = exchanged_shelves_;
+      first != second || is_journal_sync_inverted_) {
+    edited_config_ = *options.pool.cluster;
+    auto& shelves = edited_config_.pairs[options.pool.pair_index].shelves;
     std::swap(shelves[first], shelves[second]);
-    options.pool.cluster = &reordered_config_;
+    edited_config_.settings.journal.sync =
+        options.pool.get_settings().journal.sync != is_journal_sync_inverted_;
+    options.pool.cluster = &edited_config_;
   }
   node_ = &process_.adopt_object(
       start_pool_node(process_, process_.get_link_network(), options).value());

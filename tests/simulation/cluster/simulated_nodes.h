@@ -39,6 +39,8 @@ class SimulatedController final : private ControllerMonitor {
   void set_exchanged_shelves(size_t first_index, size_t second_index) {
     exchanged_shelves_ = {first_index, second_index};
   }
+  // From its next start, the controller's cluster file has the opposite journal.sync.
+  void toggle_journal_sync() { is_journal_sync_inverted_ = !is_journal_sync_inverted_; }
 
  private:
   ControllerObservation observe_controller() override;
@@ -47,7 +49,8 @@ class SimulatedController final : private ControllerMonitor {
   World& world_;
   PoolNodeOptions options_;
   std::pair<size_t, size_t> exchanged_shelves_;
-  ClusterConfig reordered_config_;
+  bool is_journal_sync_inverted_ = false;
+  ClusterConfig edited_config_;
   Machine& machine_;
   Process& process_;
   Process& watchdog_process_;

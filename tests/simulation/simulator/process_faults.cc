@@ -17,6 +17,12 @@ Task<> kill_both_controllers(Fault fault) {
   fault.get_partner().start();
 }
 
+// A run with journal.sync relies on it, and may destroy both journals at any time.
+Task<> toggle_journal_sync(Fault fault) {
+  if (!fault.context.profile.is_journal_synced()) fault.get_controller().toggle_journal_sync();
+  return kill_controller(fault);
+}
+
 Task<> reboot_controller_cleanly(Fault fault) {
   if (!fault.get_controller().is_running()) co_return;
   fault.get_controller().shut_down();
@@ -110,6 +116,7 @@ std::vector<FaultType> list_process_faults() {
   using enum FaultType::Scope;
   return {{"kill_controller", kill_controller},
           {"kill_both_controllers", kill_both_controllers, kMultiple},
+          {"toggle_journal_sync", toggle_journal_sync},
           {"reboot_controller_cleanly", reboot_controller_cleanly},
           {"kill_watchdog", kill_watchdog},
           {"kill_shelf", kill_shelf},
