@@ -152,3 +152,25 @@ def test_release_refuses_an_upgraded_pool(unstarted_cluster, released, start_wri
     released.stop()
     cluster.run_dev("up")
     writer.verify_contents()
+
+
+def test_upgraded_pair_survives_the_loss_of_both_journals(unstarted_cluster, released,
+                                                          start_writer):
+    cluster = unstarted_cluster
+    volumes = [released.create_volume(f"{name}-data", controller=name) for name in CONTROLLERS]
+    released.run_dev("throttle", *SHELVES, "--rate", "4K")  # No checkpoint ends the dirty journals.
+    writers = [start_writer(released, volume) for volume in volumes]
+    for writer in writers:
+        writer.stop_load()
+    released.run_dev("kill", *PAIR_NODES)
+
+    cluster.run_dev("start", *SHELVES, *CONTROLLERS)
+    cluster.wait_for_pools(state="online", mirror_state="in_sync")
+    assert all(pool["journal_used_bytes"] > 0 for pool in cluster.get_pools())
+    cluster.run_dev("kill", *CONTROLLERS, *SHELVES)
+    for controller in CONTROLLERS:
+        (cluster.directory / controller / "journal").unlink()
+    cluster.run_dev("throttle", *SHELVES, "--rate", "0")
+    cluster.run_dev("start", "pair0-b", *SHELVES[1:])
+    for writer in writers:
+        writer.verify_contents()

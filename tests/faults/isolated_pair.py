@@ -4,6 +4,8 @@ import secrets
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from faults.network import Network, Subnet
 from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS, Cluster, JsonObject
 from harness.redundancy import wait_for_redundancy
@@ -14,6 +16,9 @@ OWNER, PARTNER = CONTROLLERS
 OWNER_WATCHDOG = WATCHDOGS[0]
 HOST, OTHER_HOST, OPERATOR = "host", "other-host", "operator"
 MACHINES = (*CONTROLLERS, *SHELVES, HOST, OTHER_HOST, OPERATOR)
+# Values of a test parameter that says whether the pair has journal.sync.
+SYNC_VARIANTS = [pytest.param(True, id="sync"),
+                 pytest.param(False, id="no-sync", marks=pytest.mark.without_journal_sync)]
 
 
 def format_cluster_file(network: Network, settings: list[str]) -> str:

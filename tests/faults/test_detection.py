@@ -4,7 +4,8 @@ import time
 
 import pytest
 
-from faults.isolated_pair import HOST, OTHER_HOST, OWNER, OWNER_WATCHDOG, PARTNER, IsolatedPair
+from faults.isolated_pair import (
+    HOST, OTHER_HOST, OWNER, OWNER_WATCHDOG, PARTNER, SYNC_VARIANTS, IsolatedPair)
 from faults.network import Subnet
 from faults.recorded_load import RecordedLoad
 from harness.cluster import CONTROLLERS, SHELVES
@@ -52,11 +53,11 @@ def test_running_node_cut_off_from_every_network(pair: IsolatedPair, load: Recor
 
 
 @pytest.mark.parametrize("sources", [CONTROLLERS, (OWNER,)], ids=["both-ways", "one-way"])
-@pytest.mark.without_journal_sync
+@pytest.mark.parametrize("has_sync", SYNC_VARIANTS)
 def test_link_failure_moves_no_pool(
-        pair: IsolatedPair, load: RecordedLoad, sources: tuple[str, ...]) -> None:
+        pair: IsolatedPair, load: RecordedLoad, sources: tuple[str, ...], has_sync: bool) -> None:
     pair.network.drop_packets(sources, CONTROLLERS, Subnet.LINK)
-    pair.cluster.wait_for_pools(state="online", takeover_possible=False)
+    pair.cluster.wait_for_pools(state="online", mirror_state="stale", takeover_possible=has_sync)
     load.wait_for_writes(count=2000)
     for pool in pair.cluster.get_pools():
         assert pool["current_owner"] == pool["home_owner"] and pool["mirror_state"] != "in_sync"

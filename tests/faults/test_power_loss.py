@@ -1,6 +1,8 @@
 """With journal.sync, machines lose power under load, and the pools return with no command."""
 
 import shutil
+import time
+from pathlib import Path
 from typing import Callable, Sequence
 
 import pytest
@@ -103,3 +105,73 @@ def test_idle_pools_return(pair: IsolatedPair, cut_power: CutPower) -> None:
     pair.start_nodes(PARTNER, *SHELVES)
     pair.cluster.wait_for_pools(state="online", current_owner=PARTNER)
     assert "idle" in pair.cluster.run("volume", "list").stdout
+
+
+def get_log_disk_path(pair: IsolatedPair, shelf: str) -> Path:
+    return pair.cluster.directory / shelf / f"{OWNER}-pool0-log.disk"
+
+
+@pytest.mark.parametrize("shelf", SHELVES)
+@pytest.mark.parametrize("is_replaced", [True, False], ids=["replaced", "earlier-epoch"])
+def test_one_log_disk_is_lost_with_the_power(
+        pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower, shelf: str,
+        is_replaced: bool) -> None:
+    path = get_log_disk_path(pair, shelf)
+    shutil.copy(path, path.with_suffix(".old"))
+    pair.throttle_shelves("4K")
+    pair.cluster.run("takeover", OWNER)
+    load.wait_for_writes()
+    cut_power([*CONTROLLERS, *SHELVES])
+    path.unlink()
+    if not is_replaced:
+        path.with_suffix(".old").rename(path)
+    pair.throttle_shelves("0")
+    pair.restore_redundancy()
+    load.verify(is_service_promised=False)
+
+
+@pytest.mark.parametrize("shelf", SHELVES)
+def test_shelf_that_was_down_before_the_outage_returns_first(
+        pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower, shelf: str) -> None:
+    pair.kill_nodes(shelf)
+    load.wait_for_writes(count=1000)
+    other_shelves = [name for name in SHELVES if name != shelf]
+    cut_power([*CONTROLLERS, *other_shelves])
+    pair.start_nodes(*CONTROLLERS, shelf, other_shelves[0])
+    time.sleep(2)  # The controllers try to recover with this majority.
+    pair.restore_redundancy()
+    load.verify(is_service_promised=False)
+
+
+def restart_without_sync(pair: IsolatedPair, controller: str) -> None:
+    """The other controller keeps the setting, and the cluster file is restored."""
+    text = pair.cluster.config_path.read_text()
+    pair.kill_nodes(controller)
+    pair.cluster.config_path.write_text("journal.sync = false\n" + text)
+    pair.start_nodes(controller)
+    pair.return_pools_home()
+    pair.cluster.config_path.write_text(text)
+
+
+def test_owner_with_sync_protects_writes_of_a_former_owner_without_it(
+        pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
+    restart_without_sync(pair, OWNER)
+    pair.throttle_shelves("4K")
+    load.wait_for_writes()
+    pair.cluster.run("takeover", OWNER)
+    load.wait_for_writes()
+    cut_power([*CONTROLLERS, *SHELVES])
+    pair.throttle_shelves("0")
+    pair.start_nodes(OWNER, *SHELVES)
+    load.verify(is_service_promised=False)
+
+
+def test_pool_of_an_owner_without_sync_is_not_rolled_back(
+        pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
+    restart_without_sync(pair, OWNER)
+    load.wait_for_writes()
+    cut_power([*CONTROLLERS, *SHELVES])
+    pair.start_nodes(*CONTROLLERS, *SHELVES)
+    load.wait_for_writes([PARTNER])
+    load.assert_no_replies(OWNER)
+    assert "--accept-data-loss" in pair.get_pool()["reason"]

@@ -4,13 +4,12 @@ import time
 
 import pytest
 
-from faults.isolated_pair import OWNER, PARTNER, IsolatedPair
+from faults.isolated_pair import OWNER, PARTNER, SYNC_VARIANTS, IsolatedPair
 from faults.recorded_load import RecordedLoad
 from harness.cluster import SHELVES
 from harness.waiting import wait_until
 
-MIRROR_MODES = pytest.mark.parametrize("has_sync", [
-    True, pytest.param(False, marks=pytest.mark.without_journal_sync)])
+MIRROR_MODES = pytest.mark.parametrize("has_sync", SYNC_VARIANTS)
 
 
 def block_different_shelves(pair: IsolatedPair, load: RecordedLoad) -> None:
@@ -28,6 +27,7 @@ def test_status_predicts_a_takeover_with_different_shelves(
     block_different_shelves(pair, load)
     refusal = pair.cluster.run("takeover", OWNER, "--timeout", "3s", expected_status=1)
     assert f"cannot reach every disk of {SHELVES[1]}" in refusal.stderr
+    was_possible = pair.get_pool()["takeover_possible"]
     pair.kill_nodes(OWNER)
 
     def is_settled() -> bool:
@@ -37,6 +37,7 @@ def test_status_predicts_a_takeover_with_different_shelves(
 
     wait_until(is_settled, "the partner serves the pool or says why it cannot")
     if pair.get_pool()["state"] == "offline":
+        assert not was_possible
         pair.start_nodes(OWNER)
     load.verify(is_service_promised=False)
 
@@ -72,4 +73,19 @@ def test_repeated_hangs_stop_moving_the_pool(pair: IsolatedPair, load: RecordedL
         time.sleep(0.7)
         pair.resume_nodes(owners[-1])
     assert len(set(owners[:3])) == 2 and len(set(owners[-4:])) == 1, owners
+    load.verify()
+
+
+def test_silent_owner_after_repeated_hangs_is_replaced_within_the_budget(
+        pair: IsolatedPair, load: RecordedLoad) -> None:
+    # Hangs of 5 s outlast each delay but the longest.
+    for _ in range(7):
+        pair.restore_redundancy()
+        owner = pair.get_pool()["current_owner"]
+        pair.pause_nodes(owner)
+        time.sleep(5)
+        pair.resume_nodes(owner)
+    pair.restore_redundancy()
+    owner = pair.get_pool()["current_owner"]
+    pair.pause_nodes(f"{owner}-watchdog", owner)
     load.verify()
