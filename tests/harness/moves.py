@@ -1,0 +1,79 @@
+"""Steps of the tests that interrupt a move of the volume `data` from pair0 to pair1."""
+
+import os
+
+from harness.cluster import Cluster, JsonObject
+from harness.gateway import Gateway
+from harness.waiting import wait_until
+
+VOLUME_SIZE = 1 << 20
+
+
+def list_moves(cluster: Cluster) -> list[JsonObject]:
+    return list(cluster.run_json("move", "list")["moves"])
+
+
+def limit_checkpoints(cluster: Cluster, pair: str, rate: str) -> None:
+    shelves = [f"{pair}-shelf{index}" for index in range(3)]
+
+    def count_changes(shelf: str) -> int:
+        return cluster.read_logs()[shelf].count("writes are limited")
+
+    counts = {shelf: count_changes(shelf) for shelf in shelves}
+    cluster.run_dev("throttle", *shelves, "--rate", rate)
+    if rate != "0":
+        wait_until(lambda: all(count_changes(shelf) > count for shelf, count in counts.items()))
+
+
+def stop_controllers(cluster: Cluster, pair: str) -> None:
+    cluster.run_dev("kill", *(f"{pair}-{node}" for node in ("a-watchdog", "b-watchdog", "a", "b")))
+
+
+def roll_back_pair(cluster: Cluster, pair: str, *further_victims: str) -> None:
+    stop_controllers(cluster, pair)
+    if further_victims:
+        cluster.run_dev("kill", *further_victims)
+    controllers = (f"{pair}-a", f"{pair}-b")
+    for controller in controllers:
+        (cluster.directory / controller / "journal").unlink()
+    limit_checkpoints(cluster, pair, "0")
+    cluster.run_dev("start", *controllers)
+    for failed_controller in controllers:
+        cluster.run("takeover", failed_controller, "--accept-data-loss")
+
+
+def start_move_and_wait_for_commit(cluster: Cluster, slow_pair: str) -> None:
+    """Return once the destination serves the volume. slow_pair cannot checkpoint that."""
+    cluster.run("volume", "move", "data", "--to", "pair1-a", "--max-bandwidth", "400K", "--no-wait")
+    wait_until(lambda: list_moves(cluster)[0]["copied_bytes"], "the move copies")
+    limit_checkpoints(cluster, "pair0", "1")
+    wait_until(lambda: list_moves(cluster)[0]["prepared"], "the move waits for a checkpoint")
+    cluster.run_dev("pause", "manager")
+    limit_checkpoints(cluster, "pair0", "0")
+    for controller in ("pair0-a", "pair1-a"):
+        cluster.wait_for_pools(controller, state="online", journal_used_bytes=0)
+    limit_checkpoints(cluster, slow_pair, "1")
+    cluster.run_dev("resume", "manager")
+    wait_until(lambda: cluster.run_json("volume", "show", "data")["pool"] == "pair1-a-pool0")
+    assert [move["state"] for move in list_moves(cluster)] == ["committed"]
+
+
+def verify_contents(cluster: Cluster, expected: dict[str, bytes]) -> None:
+    with Gateway(cluster, list(expected)) as gateway:
+        for name, data in expected.items():
+            assert gateway.connect(name).pread(VOLUME_SIZE, 0) == data, name
+
+
+def wait_for_only_copy(cluster: Cluster) -> str:
+    """Wait until no move is left, and return the one pool that has the volume and its snapshot."""
+    wait_until(lambda: not list_moves(cluster), "the move ends")
+    (volume,) = cluster.run_json("volume", "list")["volumes"]
+    (snapshot,) = cluster.run_json("snapshot", "list")["snapshots"]
+    assert snapshot["pool"] == volume["pool"] == cluster.run_json("volume", "show", "data")["pool"]
+    return str(volume["pool"])
+
+
+def overwrite_volume(cluster: Cluster, expected: dict[str, bytes]) -> None:
+    expected["data"] = os.urandom(VOLUME_SIZE)
+    with Gateway(cluster, ["data"]) as gateway:
+        gateway.connect("data").pwrite(expected["data"], 0)
