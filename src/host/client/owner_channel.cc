@@ -128,6 +128,15 @@ void OwnerChannel::handle_frame(Path& path, FrameType type, ByteSpan body) {
 }
 
 void OwnerChannel::handle_announcement(Path& path, proto::OwnerAnnouncement announcement) {
+  // A recreated pool repeats the epochs, LSNs and volume IDs of its predecessor.
+  if (pool_uuid_.empty()) pool_uuid_ = announcement.pool_uuid();
+  if (!announcement.pool_uuid().empty() && announcement.pool_uuid() != pool_uuid_) {
+    report_failure({ErrorCode::kDataLoss,
+                    fmt::format("pool {} has been replaced by another pool of that name; attach "
+                                "the volumes again",
+                                pool_.get_pool().name)});
+    return;
+  }
   const bool is_new_epoch = announcement.is_owner() && announcement.epoch() > epoch_;
   if (is_new_epoch) {
     if (const Status status = check_new_epoch(announcement); !status) {

@@ -82,6 +82,7 @@ class OwnerChannel {
   Path* owner_path_ = nullptr;
   Epoch epoch_ = 0;
   uint64_t data_generation_ = 0;
+  std::string pool_uuid_;  // The first that an owner has announced.
   Lsn committed_lsn_ = 0;  // The highest in any reply.
   ClientId keepalive_client_id_ = 0;
   bool has_ever_connected_ = false;
