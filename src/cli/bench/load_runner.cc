@@ -50,7 +50,8 @@ class HostGroup {
       const auto pools = std::make_shared<PoolClientSet>(*worker.runtime, *pool.cluster, options);
       worker.hosts.emplace_back(
           context, index, volume,
-          create_volume_client(*worker.runtime, pools, pool, volume.description.id));
+          create_volume_client(*worker.runtime, pools, pool, volume.description.id,
+                               {volume.description.name, volume.description.identity}));
     }
     return {};
   }

@@ -232,11 +232,15 @@ class VolumeClient final : public PoolClient {
     }
   }
 
+  static Task<Result<proto::MoveQueryResult>> locate_volume(Location location) {
+    proto::MoveQuery query;
+    query.set_locate_volume_id(location.volume_id);
+    return location.client->query_move(std::move(query));
+  }
+
   Task<Status> update_location() {
     const Location source = location_;
-    proto::MoveQuery query;
-    query.set_locate_volume_id(source.volume_id);
-    const auto result = co_await source.client->query_move(query);
+    const auto result = co_await locate_volume(source);
     if (!result) co_return forward_error(result);
     if (!result->has_redirect()) co_return Status();
     const Result<PoolClient*> client = pools_->get_destination_client(result->redirect());
@@ -251,6 +255,7 @@ class VolumeClient final : public PoolClient {
 
     // The destination may have fenced this host before this client had a session there. A fence
     // that follows this query covers the session's client ID.
+    proto::MoveQuery query;
     query.set_move_id(result->redirect().move_id());
     query.set_locate_volume_id(result->redirect().volume_id());
     const Location destination{.client = *client, .volume_id = result->redirect().volume_id()};
@@ -261,14 +266,15 @@ class VolumeClient final : public PoolClient {
     const auto identity_check = check_identity(destination);
     const auto admission = co_await (*client)->query_move(query);
     const Result<bool> identity = co_await identity_check;
-    if (!admission && admission.error().code == ErrorCode::kNotFound) {
+    Status check = admission ? Status() : forward_error(admission);
+    if (check && !identity) check = forward_error(identity);
+    if (!check && check.error().code == ErrorCode::kNotFound) {
       const Result<bool> is_reverted = co_await is_move_reverted(source, query.move_id());
       if (!is_reverted) co_return forward_error(is_reverted);
       if (*is_reverted) co_return Status();
     }
     if (location_ != source) co_return Status();
-    if (!admission) co_return forward_error(admission);
-    if (!identity) co_return forward_error(identity);
+    if (!check) co_return check;
     is_identity_checked_ = *identity;
     location_ = destination;
     // The writer claim has moved too. Joining it lets the end of the new session release it.
@@ -277,15 +283,21 @@ class VolumeClient final : public PoolClient {
     co_return status;
   }
 
-  // The destination may have lost data before this client had a connection there. Returns false
-  // if there is nothing to compare.
+  // The destination may have lost data, or have been replaced by a new pool, before this client had
+  // a connection there. Returns false if there is nothing to compare.
   Task<Result<bool>> check_identity(Location destination) const {
     if (expected_.name.empty()) co_return false;
     const auto result = co_await destination.client->query_volumes(expected_.name);
     if (!result) co_return forward_error(result);
-    // A volume that has moved on is compared in its next pool.
     if (result->volumes().empty() || result->volumes(0).id() != destination.volume_id) {
-      co_return false;
+      const auto next = co_await locate_volume(destination);
+      if (!next) co_return forward_error(next);
+      // A volume that has moved on is compared in its next pool.
+      if (next->has_redirect()) co_return false;
+      co_return make_error(ErrorCode::kNotFound,
+                           "'{}' has moved to a pool in which its ID {} now belongs to another "
+                           "volume; discard the cached data and attach it again",
+                           expected_.name, destination.volume_id);
     }
     const Status status =
         check_volume_identity(expected_.name, expected_.identity, result->volumes(0).identity());
@@ -295,9 +307,7 @@ class VolumeClient final : public PoolClient {
 
   // The source takes a volume back if the destination has lost it in a rollback.
   static Task<Result<bool>> is_move_reverted(Location source, uint64_t move_id) {
-    proto::MoveQuery query;
-    query.set_locate_volume_id(source.volume_id);
-    const auto result = co_await source.client->query_move(query);
+    const auto result = co_await locate_volume(source);
     if (!result) co_return forward_error(result);
     co_return result->redirect().move_id() != move_id;
   }
