@@ -19,6 +19,7 @@ struct MoveArguments {
   std::string name;  // Of the destination, of the volume to cancel, or of the pair to drain.
   uint64_t max_bytes_per_second = 0;
   bool skips_wait = false;
+  bool accepts_data_loss = false;
   bool is_json = false;
 };
 
@@ -99,8 +100,9 @@ Status cancel_volume_move(const ApiCaller& api, const MoveArguments& arguments) 
   if (!listing) return forward_error(listing);
   for (const Json& move : listing->at("moves")) {
     if (!absl::c_linear_search(move.at("volumes"), Json(arguments.name))) continue;
+    const std::string path = make_resource_path("moves", move.at("id").get<std::string>());
     return check_response(
-        api.send_request("DELETE", make_resource_path("moves", move.at("id").get<std::string>())));
+        api.send_request("DELETE", path, {{"accept_data_loss", arguments.accepts_data_loss}}));
   }
   return make_error(ErrorCode::kNotFound,
                     "no pool reports a move of '{}'; see `pairstore move list`", arguments.name);
@@ -153,9 +155,11 @@ void add_move_commands(Command& root) {
   const Command move = root.add_subcommand("move", "List and cancel the moves of `volume move`");
   add_command(move, "list", "List the moves in progress", list_moves)
       .add_json_flag(arguments->is_json);
-  add_command(move, "cancel", "Cancel a move before its cutover", cancel_volume_move)
-      .add_option("NAME", arguments->name, "Any volume of the move")
-      .set_required();
+  Command cancel =
+      add_command(move, "cancel", "Cancel a move before its cutover", cancel_volume_move);
+  cancel.add_option("NAME", arguments->name, "Any volume of the move").set_required();
+  cancel.add_flag("--accept-data-loss", arguments->accepts_data_loss,
+                  "In the cutover: give up the offline destination for good, with its writes");
 }
 
 }  // namespace pairstore

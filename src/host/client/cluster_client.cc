@@ -36,9 +36,13 @@ void add_search_result(SearchState& search, const PoolLocator& pool,
     }
     return;
   }
-  // With equal UUIDs, a move has ended between the answers.
+  // With equal identities, a move has ended between the answers. The content IDs differ if a pool
+  // has returned after an operator cancelled the move into it.
   const proto::VolumeIdentity& first = search.result->identity;
-  if (!first.uuid().empty() && first.uuid() == info.identity().uuid()) return;
+  if (!first.uuid().empty() && first.uuid() == info.identity().uuid() &&
+      first.content_id() == info.identity().content_id()) {
+    return;
+  }
   search.uniqueness = make_error(
       ErrorCode::kAlreadyExists,
       "'{}' is volume {} in pool {}, and also volume {} in pool {}; 'pairstore volume list' shows "

@@ -117,6 +117,13 @@ Status Catalog::record_move(const std::string& name, const PoolLocator& destinat
   return make_error(ErrorCode::kUnavailable, "other requests keep changing '{}'", name);
 }
 
+Status Catalog::reassign_name(const std::string& name, const PoolLocator& pool) {
+  const Result<bool> is_committed =
+      store_.commit_transaction({.writes = {{kVolumePrefix + name, pool.get_pool().name},
+                                            {kIntentPrefix + name, std::nullopt}}});
+  return is_committed ? Status() : forward_error(is_committed);
+}
+
 Result<bool> Catalog::wait_for_cutover(const std::string& name, const PoolLocator& pool,
                                        const proto::QueryResult& family, Duration timeout) {
   if (!family.volumes().empty()) return false;

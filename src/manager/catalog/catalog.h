@@ -35,6 +35,8 @@ class Catalog {
 
   // Sets the entry of a volume after a move's cutover, unless it has left destination again.
   Status record_move(const std::string& name, const PoolLocator& destination, Duration timeout);
+  // Points the entry to pool, and drops any intent, which a lost pool could never resolve.
+  Status reassign_name(const std::string& name, const PoolLocator& pool);
   // family is what pool, the entry for name, has reported. If a move has outdated either, waits
   // until a pool lists the volume, corrects the entry and returns true.
   Result<bool> wait_for_cutover(const std::string& name, const PoolLocator& pool,

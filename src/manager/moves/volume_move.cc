@@ -291,4 +291,10 @@ Task<Status> cancel_move(Runtime& runtime, Move move, std::string reason) {
   return execute_once(MoveEndpoint(runtime, move.source, move.id), command);
 }
 
+Task<Status> force_revert(Runtime& runtime, Move move, std::string reason) {
+  MoveCommand command;
+  command.mutable_revert_export()->set_reason(std::move(reason));
+  return execute_once(MoveEndpoint(runtime, move.source, move.id), command);
+}
+
 }  // namespace pairstore

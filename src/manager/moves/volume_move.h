@@ -40,4 +40,8 @@ Task<Status> finish_move(Runtime& runtime, Move move, proto::MoveProgress progre
 // run_move() removes the partial copy from the destination.
 Task<Status> cancel_move(Runtime& runtime, Move move, std::string reason);
 
+// Returns the source's retained copy to service without asking the destination, which must never
+// serve again. Has no effect unless the export is in its cutover.
+Task<Status> force_revert(Runtime& runtime, Move move, std::string reason);
+
 }  // namespace pairstore

@@ -4,6 +4,7 @@
 #include "config/topology.h"
 #include "manager/moves/snapshot_groups.h"
 #include "manager/routes/volume_queries.h"
+#include "protocol/move_rules.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -139,9 +140,45 @@ Result<ApiResponse> show_move(Manager& manager, const ApiRequest& request) {
   return make_move_response(fetch_requested_move(manager, request));
 }
 
+Status check_destination_is_lost(Manager& manager, const Export& state, Duration timeout) {
+  const std::string& name = state.destination().pool_name();
+  if (!state.is_prepared()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "release 0.1.0 committed the move, so only pool {} has the volumes", name);
+  }
+  // The operator has given up a pool that is no longer in the cluster file.
+  const Result<PoolLocator> pool = manager.catalog.find_member_pool(name);
+  if (!pool || !manager.pools.query_pool(*pool, state.volume_names(0), timeout)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "pool {} is online and may have newer data; the move ends by itself, see "
+                    "`pairstore move list`",
+                    name);
+}
+
+// Sets the catalog first: if the revert then fails, the move is still listed for a retry.
+Status abandon_destination(Manager& manager, const LocatedMove& found, Duration timeout) {
+  Status status = check_destination_is_lost(manager, found.state, timeout);
+  for (const std::string& name : found.state.volume_names()) {
+    if (status) status = manager.catalog.reassign_name(name, found.source);
+  }
+  if (!status) return status;
+  const Move move{.source = found.source, .id = found.state.move_id()};
+  return manager.pools.run_task<void>([&](Runtime& runtime) {
+    return force_revert(runtime, move, "an operator gave up the destination pool");
+  });
+}
+
 Result<ApiResponse> delete_move(Manager& manager, const ApiRequest& request) {
+  ObjectReader body(request.body);
+  const bool accepts_data_loss = body.read_boolean("accept_data_loss").value_or(false);
+  if (const Status status = body.check_keys(); !status) return forward_error(status);
   const Result<LocatedMove> found = fetch_requested_move(manager, request);
   if (!found) return forward_error(found);
+  if (accepts_data_loss && is_in_cutover(found->state)) {
+    const Status status = abandon_destination(manager, *found, request.timeout);
+    if (!status) return forward_error(status);
+  }
+  // After a revert, the cancellation fails only if the move had finished first.
   const Move move{.source = found->source, .id = found->state.move_id()};
   return make_status_response(manager.pools.run_task<void>(
       [&](Runtime& runtime) { return cancel_move(runtime, move, "an operator cancelled it"); }));

@@ -46,6 +46,20 @@ Result<ApiResponse> add_pair(Manager& manager, const ApiRequest& request) {
   return make_status_response(status);
 }
 
+// A source that cannot find its move's activation withholds its old copy, or serves it again.
+Status check_imports_have_ended(Manager& manager, const PoolLocator& pool, Duration timeout) {
+  const auto listing = manager.pools.query_moves({pool}, make_list_moves_query(), timeout).front();
+  if (!listing) return forward_error(listing);
+  for (const proto::Import& move : listing->imports()) {
+    if (!manager.catalog.find_member_pool(move.source_pool_name())) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the move from pool {0} to pool {1} has not ended; bring pool {0} online, "
+                      "and see `pairstore move list`",
+                      move.source_pool_name(), pool.get_pool().name);
+  }
+  return {};
+}
+
 // Requires that the pair is draining, so that no change that starts after the fence adds a volume.
 Status check_pair_is_empty(Manager& manager, const std::vector<PoolLocator>& pools,
                            Duration timeout) {
@@ -58,10 +72,12 @@ Status check_pair_is_empty(Manager& manager, const std::vector<PoolLocator>& poo
                         "'{}' is moving from or to pool {}; see `pairstore move list`",
                         contents->moving_names(0), pool.get_pool().name);
     }
-    if (contents->volumes().empty()) continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "pool {} still holds '{}'; run `pairstore pair drain {}`",
-                      pool.get_pool().name, contents->volumes(0).name(), pool.get_pair().name);
+    if (!contents->volumes().empty()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "pool {} still holds '{}'; run `pairstore pair drain {}`",
+                        pool.get_pool().name, contents->volumes(0).name(), pool.get_pair().name);
+    }
+    if (Status ended = check_imports_have_ended(manager, pool, timeout); !ended) return ended;
   }
   return manager.catalog.synchronize_pools(pools, timeout);
 }

@@ -248,10 +248,11 @@ ExportTable::Operations ExportTable::finish_export(ExportHandle move, const Move
 
 ExportTable::Operations ExportTable::cancel_export(ExportHandle move, const MoveCommand& command) {
   if (move->state() == Export::CANCELLED) return {};
-  if (command.round() == 0 && move->state() == Export::IN_DOUBT) {
+  if (command.round() == 0 && is_in_cutover(*move) && move->is_prepared()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the volumes may already be in pool {}; the move ends by itself once a "
-                      "manager reaches both pools",
+                      "manager reaches both pools, and --accept-data-loss cancels it if that pool "
+                      "is lost for good",
                       move->destination().pool_name());
   }
   if (command.round() == 0 && move->state() != Export::COPYING) {

@@ -1,0 +1,131 @@
+"""Moves whose destination is lost for good, replaced by an empty pool, or removed."""
+
+import dataclasses
+import os
+import signal
+
+import nbd
+import pytest
+
+from harness.gateway import Gateway
+from harness.moves import (
+    VOLUME_SIZE,
+    limit_checkpoints,
+    list_moves,
+    overwrite_volume,
+    roll_back_pair,
+    start_move_and_wait_for_commit,
+    stop_controllers,
+    verify_contents,
+    wait_for_only_copy,
+)
+from harness.nvme_initiator import get_namespace_id
+from harness.waiting import wait_until
+
+FORCED_CANCELLATION = ("move", "cancel", "data", "--accept-data-loss", "--timeout", "2s")
+
+
+def recreate_pair(cluster, pair):
+    stop_controllers(cluster, pair)
+    shelves = [f"{pair}-shelf{index}" for index in range(3)]
+    cluster.run_dev("kill", *shelves)
+    for pattern in (f"{pair}-shelf*/*.disk", f"{pair}-?/journal"):
+        for path in cluster.directory.glob(pattern):
+            path.unlink()
+    limit_checkpoints(cluster, pair, "0")
+    cluster.run_dev("start", *shelves, f"{pair}-a", f"{pair}-b")
+    cluster.wait_for_pools(state="online")
+
+
+def make_direct_view(cluster):
+    """Return a view whose cluster file has no managers."""
+    tables = cluster.config_path.read_text().split("\n\n")
+    path = cluster.directory / "direct.toml"
+    path.write_text("\n\n".join(
+        table for table in tables if not table.startswith(("[[managers]]", "[[etcd]]"))))
+    return dataclasses.replace(cluster, host_file=path)
+
+
+@pytest.mark.parametrize("state", ["committed", "in_doubt"])
+def test_operator_takes_the_volume_back_from_a_lost_destination(cluster, contents, state):
+    start_move_and_wait_for_commit(cluster, "pair1" if state == "committed" else "pair0")
+    assert "is online" in cluster.run(*FORCED_CANCELLATION, expected_status=1).stderr
+    stop_controllers(cluster, "pair1")
+    if state == "in_doubt":
+        roll_back_pair(cluster, "pair0")
+    assert state in cluster.run("move", "list", "--timeout", "2s", expected_status=1).stdout
+    refusal = cluster.run("move", "cancel", "data", "--timeout", "2s", expected_status=1)
+    assert "--accept-data-loss" in refusal.stderr
+
+    cluster.run(*FORCED_CANCELLATION)
+    assert cluster.run_json("volume", "show", "data")["pool"] == "pair0-a-pool0"
+    verify_contents(cluster, contents)
+    overwrite_volume(cluster, contents)
+    cluster.run("takeover", "pair0-a")
+    verify_contents(cluster, contents)
+
+
+def test_host_never_reads_the_copy_of_a_destination_that_returns(cluster, contents):
+    start_move_and_wait_for_commit(cluster, "pair1")
+    stop_controllers(cluster, "pair1")
+    cluster.run(*FORCED_CANCELLATION)
+    overwrite_volume(cluster, contents)
+    limit_checkpoints(cluster, "pair1", "0")
+    assert "is used in both" in cluster.run_dev("up", expected_status=1).stderr
+    assert len(cluster.run_json("volume", "list")["volumes"]) == 2
+    verify_contents(cluster, contents)
+
+    cluster.run_dev("kill", "manager")
+    socket_path = cluster.directory / "refused.sock"
+    refusal = cluster.run("attach", "data", "--socket", socket_path, expected_status=1)
+    assert "one must be deleted" in refusal.stderr
+
+
+def test_recreated_destination_returns_the_volume_to_the_source(cluster, contents):
+    start_move_and_wait_for_commit(cluster, "pair1")
+    cluster.run_dev("pause", "manager")
+    recreate_pair(cluster, "pair1")
+    # The new pool checkpoints beyond the journal offset that the mover is waiting for.
+    direct = make_direct_view(cluster)
+    with Gateway(direct, [direct.create_volume("other", "64M", "pair1-a")]) as gateway:
+        handle = gateway.connect("other")
+        for offset in range(0, 48 * VOLUME_SIZE, VOLUME_SIZE):
+            handle.pwrite(os.urandom(VOLUME_SIZE), offset)
+    direct.run("volume", "delete", "other")
+    cluster.run_dev("resume", "manager")
+    assert wait_for_only_copy(cluster) == "pair0-a-pool0"
+    verify_contents(cluster, contents)
+
+
+def test_host_does_not_follow_a_move_to_an_unrelated_volume(cluster):
+    cluster.create_volume("data", "1M")
+    with Gateway(cluster, ["data"]) as gateway:
+        handle = gateway.connect("data")
+        gateway.process.send_signal(signal.SIGSTOP)
+        try:
+            cluster.run("volume", "move", "data", "--to", "pair1-a")
+            moved_id = get_namespace_id(cluster, "data")
+            recreate_pair(cluster, "pair1")
+            names = [f"other{index}" for index in range(moved_id)]
+            for name in names:
+                cluster.create_volume(name, "1M", "pair1-a")
+            assert get_namespace_id(cluster, names[-1]) == moved_id
+        finally:
+            gateway.process.send_signal(signal.SIGCONT)
+        with pytest.raises(nbd.Error):
+            handle.pwrite(os.urandom(VOLUME_SIZE), 0)
+    verify_contents(cluster, {names[-1]: bytes(VOLUME_SIZE)})
+
+
+def test_pair_is_not_removed_while_a_source_needs_its_record_of_a_move(cluster, contents):
+    start_move_and_wait_for_commit(cluster, "pair0")
+    cluster.run("snapshot", "delete", "data@old")
+    cluster.run("volume", "delete", "data")
+    cluster.run("pair", "drain", "pair1")
+    assert "has not ended" in cluster.run("pair", "remove", "pair1", expected_status=1).stderr
+    limit_checkpoints(cluster, "pair0", "0")
+    wait_until(
+        lambda: cluster.run("pair", "remove", "pair1", expected_status=None).returncode == 0,
+        "the end of the move permits the removal",
+    )
+    assert not list_moves(cluster)
