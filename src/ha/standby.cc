@@ -41,7 +41,7 @@ Standby::Standby(const NodeContext& node, Callback<> on_change)
     : node_(node),
       on_change_(std::move(on_change)),
       reader_(node.runtime, node.pool, node.shelves, node.replica.journal.get_shelf_versions(),
-              &node.replica.journal.get_pool_uuid()),
+              &node.replica.journal),
       mailbox_status_(make_starting_error()),
       readiness_(make_starting_error()),
       next_attempt_time_(node.runtime.get_time()),

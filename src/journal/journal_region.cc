@@ -1,18 +1,13 @@
 #include "journal/journal_region.h"
 
-#include <atomic>
-
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
 
 namespace pairstore {
 namespace {
 
-constexpr std::array<char, 8> kMagic{'P', 'S', 'J', 'O', 'U', 'R', 'N', 'L'};
 constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kPrefaultStep = 4 * kMiB;
-
-uint64_t compute_check_value(Epoch epoch, Lsn lsn) { return ~(std::rotl(epoch, 32) ^ lsn); }
 
 }  // namespace
 
@@ -26,23 +21,23 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
   auto mapping = runtime.map_file(path, pool.pool_index * region_size, region_size);
   if (!mapping) return forward_error(mapping);
   JournalRegion region(std::move(*mapping));
-  Header& header = region.get_header();
+  RegionHeader& header = region.header_;
+  header = load_region_header(region.mapping_->get_bytes()).value_or(RegionHeader());
 
   // A changed region size moves every later region into the middle of another pool's ring, so the
   // first region's header decides for all of them.
   auto first_block = runtime.map_file(path, 0, kBlockSize);
   if (!first_block) return forward_error(first_block);
-  const auto& first_header = *reinterpret_cast<const Header*>((*first_block)->get_bytes().data());
-  if (first_header.magic == kMagic && first_header.region_size != 0 &&
-      first_header.region_size != region_size) {
+  const auto first_header = load_region_header((*first_block)->get_bytes());
+  if (first_header && first_header->region_size != 0 && first_header->region_size != region_size) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} has regions of {} bytes, but the cluster file gives {}; restore the "
                       "pair's journal size and number of pools",
-                      path, first_header.region_size, region_size);
+                      path, first_header->region_size, region_size);
   }
 
-  if (header.magic != kMagic) {
-    header = {.magic = kMagic,
+  if (header.magic != kRegionMagic) {
+    header = {.magic = kRegionMagic,
               .format_version = kFormatVersion,
               .pool_name_crc = pool_name_crc,
               .region_size = region_size,
@@ -70,11 +65,11 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
     header.retained_journal_id = 0;
   }
   region.controller_name_crc_ = controller_name_crc;
-  region.journal_id_ = header.journal_id;
   // A crash must not leave the new boot ID beside the distrusted journal ID.
-  std::atomic_signal_fence(std::memory_order_seq_cst);
+  region.save_header();
   header.boot_id = runtime.get_boot_id();
   header.is_closed = 0;
+  region.save_header();
   if (const Status status = region.mapping_->sync(kBlockSize); !status) {
     return forward_error(status);
   }
@@ -82,25 +77,33 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
 }
 
 void JournalRegion::set_journal_id(uint64_t journal_id) {
-  get_header().journal_id = journal_id_ = journal_id;
-  get_header().controller_name_crc = controller_name_crc_;
+  header_.journal_id = journal_id;
+  header_.controller_name_crc = controller_name_crc_;
+  save_header();
+}
+
+void JournalRegion::set_retained_journal_id(uint64_t journal_id) {
+  header_.retained_journal_id = journal_id;
+  save_header();
 }
 
 void JournalRegion::record_ownership(const Uuid& pool_uuid) {
-  get_header().pool_uuid = pool_uuid;
-  get_header().controller_name_crc = controller_name_crc_;
+  header_.pool_uuid = pool_uuid;
+  header_.controller_name_crc = controller_name_crc_;
+  save_header();
 }
 
 void JournalRegion::set_acknowledged_position(const JournalPosition& position) {
-  AcknowledgedPosition& stored = get_header().acknowledged;
+  AcknowledgedPosition& stored = header_.acknowledged;
   // An idle pool must not dirty the page.
   if (stored.epoch == position.epoch && stored.lsn == position.lsn) return;
-  stored = {position.epoch, position.lsn, compute_check_value(position.epoch, position.lsn)};
+  stored = AcknowledgedPosition::from_lsn(position.epoch, position.lsn);
+  store_acknowledged_position(stored, mapping_->get_bytes());
 }
 
 JournalPosition JournalRegion::get_acknowledged_position() const {
-  const AcknowledgedPosition stored = get_header().acknowledged;
-  if (stored.check_value != compute_check_value(stored.epoch, stored.lsn)) return {};
+  const AcknowledgedPosition stored = header_.acknowledged;
+  if (!stored.is_valid()) return {};
   return {.epoch = stored.epoch, .lsn = stored.lsn};
 }
 
@@ -113,7 +116,8 @@ void JournalRegion::prefault_ahead_of_head() {
 
 Status JournalRegion::close() {
   if (Status status = mapping_->sync(mapping_->get_bytes().size()); !status) return status;
-  get_header().is_closed = 1;
+  header_.is_closed = 1;
+  save_header();
   return mapping_->sync(kBlockSize);
 }
 

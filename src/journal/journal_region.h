@@ -1,24 +1,10 @@
 #pragma once
 
-#include <array>
-
-#include "base/uuid.h"
-#include "config/cluster_config.h"
 #include "journal/journal_ring.h"
+#include "journal/region_header.h"
 #include "runtime/runtime.h"
 
 namespace pairstore {
-
-// Orders mailbox records.
-struct RecordVersion {
-  Epoch epoch = 0;
-  uint64_t version = 0;
-
-  auto operator<=>(const RecordVersion&) const = default;
-};
-
-// By shelf: the newest mailbox record that it is known to have held.
-using ShelfVersions = std::array<RecordVersion, kShelfCount>;
 
 // One pool's part of a controller's journal file: a header block, followed by the ring.
 class JournalRegion {
@@ -36,63 +22,34 @@ class JournalRegion {
 
   [[nodiscard]] JournalRing& get_ring() { return ring_; }
   [[nodiscard]] const JournalRing& get_ring() const { return ring_; }
-  [[nodiscard]] uint64_t get_journal_id() const { return journal_id_; }
+  [[nodiscard]] uint64_t get_journal_id() const { return header_.journal_id; }
   // A region of release 0.1.0 does not name its controller, and may be the partner's. It gets this
   // controller's name only from set_journal_id() or record_ownership().
   void set_journal_id(uint64_t journal_id);
   void record_ownership(const Uuid& pool_uuid);
-  [[nodiscard]] bool has_controller_name() const { return get_header().controller_name_crc != 0; }
+  [[nodiscard]] bool has_controller_name() const { return header_.controller_name_crc != 0; }
   // An earlier ID whose committed records the ring still holds, or 0.
-  [[nodiscard]] uint64_t get_retained_journal_id() const {
-    return get_header().retained_journal_id;
-  }
-  void set_retained_journal_id(uint64_t journal_id) {
-    get_header().retained_journal_id = journal_id;
-  }
+  [[nodiscard]] uint64_t get_retained_journal_id() const { return header_.retained_journal_id; }
+  void set_retained_journal_id(uint64_t journal_id);
   // Nil until the controller has read the pool's mailbox.
-  [[nodiscard]] Uuid& get_pool_uuid() { return get_header().pool_uuid; }
+  [[nodiscard]] Uuid& get_pool_uuid() { return header_.pool_uuid; }
   // Call before a commit or a reply depends on the ring's records up to position. A scan that ends
   // earlier has then met a damaged record, and not a torn one.
   void set_acknowledged_position(const JournalPosition& position);
   // Only the epoch and the LSN are set, and neither if the position is unknown.
   [[nodiscard]] JournalPosition get_acknowledged_position() const;
   // Stored here so that a restarted controller still recognizes a shelf that was rolled back.
-  [[nodiscard]] ShelfVersions& get_shelf_versions() { return get_header().shelf_versions; }
+  [[nodiscard]] ShelfVersions& get_shelf_versions() { return header_.shelf_versions; }
+  // Call after a change through get_pool_uuid() or get_shelf_versions(). Also repairs the header.
+  void save_header() { store_region_header(header_, mapping_->get_bytes()); }
 
  private:
-  struct AcknowledgedPosition {
-    Epoch epoch;
-    Lsn lsn;
-    uint64_t check_value;  // Exposes a torn or damaged value.
-  };
-
-  struct Header {
-    std::array<char, 8> magic;
-    uint32_t format_version;
-    uint32_t pool_name_crc;
-    uint64_t region_size;
-    uint64_t journal_id;
-    uint64_t boot_id;
-    uint64_t is_closed;
-    ShelfVersions shelf_versions;
-    // Release 0.1.0 leaves the remaining members zero.
-    AcknowledgedPosition acknowledged;
-    Uuid pool_uuid;
-    uint64_t controller_name_crc;
-    uint64_t retained_journal_id;
-  };
-  static_assert(FixedLayout<Header> && sizeof(Header) == 152);
-
   explicit JournalRegion(std::unique_ptr<MappedRegion> mapping)
       : mapping_(std::move(mapping)), ring_(mapping_->get_bytes().subspan(kBlockSize)) {}
 
-  [[nodiscard]] Header& get_header() const {
-    return *reinterpret_cast<Header*>(mapping_->get_bytes().data());
-  }
-
   std::unique_ptr<MappedRegion> mapping_;
   JournalRing ring_;
-  uint64_t journal_id_ = 0;  // Unlike the header's, this copy is not subject to journal damage.
+  RegionHeader header_{};  // The mapped header can be damaged at any time, so only open() reads it.
   uint32_t controller_name_crc_ = 0;
   std::optional<uint64_t> prefaulted_offset_;
 };

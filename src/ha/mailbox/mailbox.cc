@@ -76,6 +76,7 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
       update_known_versions(journal_.get_shelf_versions(), index, decode_mailbox_record(*state));
     }
   }
+  journal_.save_header();
   for (size_t index = 0; index < kShelfCount; ++index) {
     if (quorum->voters[index] &&
         is_same_shelf_session(states[index], reservation_.get_shelf_state(index))) {
@@ -237,6 +238,7 @@ void Mailbox::handle_acknowledgement(Broadcast& broadcast, size_t shelf_index, u
   if (&broadcast == &writes_) {
     journal_.get_shelf_versions()[shelf_index] = {.epoch = reservation_.get_epoch(),
                                                   .version = number};
+    journal_.save_header();
     if (previous == 0 && broadcast.confirmed != 0) {
       // The pool's UUID has a majority, so it can no longer change.
       journal_.record_ownership(Uuid::from_bytes(record_.pool_uuid()).value_or(Uuid()));

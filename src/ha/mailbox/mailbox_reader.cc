@@ -16,11 +16,11 @@ struct ReadRound {
 }  // namespace
 
 MailboxReader::MailboxReader(Clock& clock, const PoolLocator& pool, ShelfClients& shelves,
-                             ShelfVersions& known_versions, Uuid* journal_pool_uuid)
+                             ShelfVersions& known_versions, JournalRegion* journal)
     : pool_(pool),
       shelves_(shelves),
       known_versions_(known_versions),
-      journal_pool_uuid_(journal_pool_uuid),
+      journal_(journal),
       reply_condition_(clock),
       tick_timer_(clock, pool.get_settings().detection.heartbeat_interval, [this] {
         for (ShelfView& view : views_) {
@@ -60,8 +60,9 @@ Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
       for (size_t index = 0; index < kShelfCount; ++index) {
         shelves_[index]->set_identity(make_shelf_identity(record, index));
       }
-      if (journal_pool_uuid_ != nullptr && journal_pool_uuid_->is_nil()) {
-        *journal_pool_uuid_ = identify_pool(round->states, Uuid()).pool_uuid;
+      if (journal_ != nullptr && journal_->get_pool_uuid().is_nil()) {
+        journal_->get_pool_uuid() = identify_pool(round->states, Uuid()).pool_uuid;
+        journal_->save_header();
       }
       co_return record;
     }
@@ -115,6 +116,7 @@ void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfS
       update_known_versions(known_versions_, index, views_[index].record);
     }
   }
+  if (journal_ != nullptr) journal_->save_header();
 }
 
 void MailboxReader::update_view(size_t shelf_index, std::optional<proto::ShelfState> state) {

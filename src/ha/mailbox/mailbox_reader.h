@@ -11,9 +11,10 @@ namespace pairstore {
 // be destroyed together with the shelf clients.
 class MailboxReader {
  public:
-  // journal_pool_uuid, unless it is null, is checked against the shelves, or set if it is nil.
+  // The pool UUID of journal, unless that is null, is checked against the shelves, or set if it is
+  // nil. known_versions is then the journal's.
   MailboxReader(Clock& clock, const PoolLocator& pool, ShelfClients& shelves,
-                ShelfVersions& known_versions, Uuid* journal_pool_uuid = nullptr);
+                ShelfVersions& known_versions, JournalRegion* journal = nullptr);
 
   // Returns a record at least as new as any that had a majority when the call began. It may lack a
   // majority itself, so acting on it is safe only where acting on an older one would be.
@@ -42,13 +43,13 @@ class MailboxReader {
   void handle_reply(size_t shelf_index, std::optional<proto::ShelfState> state);
   void update_view(size_t shelf_index, std::optional<proto::ShelfState> state);
   [[nodiscard]] Uuid get_journal_pool_uuid() const {
-    return journal_pool_uuid_ != nullptr ? *journal_pool_uuid_ : Uuid();
+    return journal_ != nullptr ? journal_->get_pool_uuid() : Uuid();
   }
 
   PoolLocator pool_;
   ShelfClients& shelves_;
   ShelfVersions& known_versions_;
-  Uuid* journal_pool_uuid_;
+  JournalRegion* journal_;
   ShelfStates replies_;  // Including those of refused shelves.
   std::array<ShelfView, kShelfCount> views_;
   Condition reply_condition_;

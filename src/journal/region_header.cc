@@ -1,0 +1,64 @@
+#include "journal/region_header.h"
+
+#include <atomic>
+#include <cstring>
+
+#include "base/crc32c.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kHeaderCopyOffset = kBlockSize / 2;
+
+struct HeaderCopy {
+  RegionHeader header;
+  uint64_t crc;
+};
+
+// The acknowledged position changes with each commit, and has its own check value.
+uint32_t compute_header_crc(RegionHeader header) {
+  header.acknowledged = {};
+  return compute_crc32c(view_struct_bytes(header));
+}
+
+void store_if_different(MutableByteSpan destination, ByteSpan bytes) {
+  if (std::memcmp(destination.data(), bytes.data(), bytes.size()) != 0) {
+    copy_into(destination, bytes);
+  }
+  // A crash must leave the stores in program order.
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+}  // namespace
+
+std::optional<RegionHeader> load_region_header(ByteSpan block) {
+  ByteSpan copy_bytes = block.subspan(kHeaderCopyOffset);
+  const auto copy = consume_struct<HeaderCopy>(copy_bytes).value_or(HeaderCopy());
+  const auto primary = consume_struct<RegionHeader>(block).value_or(RegionHeader());
+  if (copy.header.magic != kRegionMagic || copy.crc != compute_header_crc(copy.header)) {
+    return primary.magic == kRegionMagic ? std::optional(primary) : std::nullopt;
+  }
+  // These members can be one store ahead of the copy. A damaged ID only costs trust in the ring.
+  RegionHeader header = copy.header;
+  header.journal_id = primary.journal_id;
+  header.retained_journal_id = primary.retained_journal_id;
+  header.boot_id = primary.boot_id;
+  header.is_closed &= primary.is_closed;
+  if (primary.acknowledged.is_valid()) header.acknowledged = primary.acknowledged;
+  return header;
+}
+
+void store_region_header(const RegionHeader& header, MutableByteSpan block) {
+  store_if_different(block, view_struct_bytes(header));
+  const HeaderCopy copy{.header = header, .crc = compute_header_crc(header)};
+  store_if_different(block.subspan(kHeaderCopyOffset), view_struct_bytes(copy));
+}
+
+void store_acknowledged_position(const AcknowledgedPosition& position, MutableByteSpan block) {
+  const MutableByteSpan destination = block.subspan(offsetof(RegionHeader, acknowledged));
+  copy_into(destination, view_struct_bytes(position));
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  copy_into(destination.subspan(kHeaderCopyOffset), view_struct_bytes(position));
+}
+
+}  // namespace pairstore

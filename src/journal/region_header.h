@@ -1,0 +1,63 @@
+// The first block of a journal region. docs/formats/journal.md describes it.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/types.h"
+#include "base/uuid.h"
+#include "config/cluster_config.h"
+
+namespace pairstore {
+
+// Orders mailbox records.
+struct RecordVersion {
+  Epoch epoch = 0;
+  uint64_t version = 0;
+
+  auto operator<=>(const RecordVersion&) const = default;
+};
+
+// By shelf: the newest mailbox record that it is known to have held.
+using ShelfVersions = std::array<RecordVersion, kShelfCount>;
+
+struct AcknowledgedPosition {
+  static AcknowledgedPosition from_lsn(Epoch epoch, Lsn lsn) {
+    return {.epoch = epoch, .lsn = lsn, .check_value = ~(std::rotl(epoch, 32) ^ lsn)};
+  }
+  [[nodiscard]] bool is_valid() const { return check_value == from_lsn(epoch, lsn).check_value; }
+
+  Epoch epoch;
+  Lsn lsn;
+  uint64_t check_value;  // Exposes a torn or damaged value.
+};
+
+inline constexpr std::array<char, 8> kRegionMagic{'P', 'S', 'J', 'O', 'U', 'R', 'N', 'L'};
+
+struct RegionHeader {
+  std::array<char, 8> magic;
+  uint32_t format_version;
+  uint32_t pool_name_crc;
+  uint64_t region_size;
+  uint64_t journal_id;
+  uint64_t boot_id;
+  uint64_t is_closed;
+  ShelfVersions shelf_versions;
+  // Release 0.1.0 leaves the remaining members zero.
+  AcknowledgedPosition acknowledged;
+  Uuid pool_uuid;
+  uint64_t controller_name_crc;
+  uint64_t retained_journal_id;
+};
+static_assert(FixedLayout<RegionHeader> && sizeof(RegionHeader) == 152);
+
+// Returns the header in block, corrected from its checksummed copy, or nullopt if there is none.
+std::optional<RegionHeader> load_region_header(ByteSpan block);
+// Stores the header and then its copy. Does not dirty a block that has both already.
+void store_region_header(const RegionHeader& header, MutableByteSpan block);
+// Stores that member of the header and then of its copy, which needs no new checksum.
+void store_acknowledged_position(const AcknowledgedPosition& position, MutableByteSpan block);
+
+}  // namespace pairstore
