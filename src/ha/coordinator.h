@@ -57,6 +57,8 @@ class Coordinator {
   };
 
   Task<> run_roles();
+  // Gives up the damaged journal ranges that have no reachable copy. Requires is_serving().
+  Task<Result<TakeoverResult>> discard_damaged_ranges();
   Task<TakeoverRequest> stand_by();
   std::optional<TakeoverRequest> decide_operator_takeover();
   Task<> own_pool(const TakeoverRequest& request);

@@ -109,6 +109,7 @@ Task<Status> Coordinator::hand_over(const proto::AdminRequest::HandOver& options
 }
 
 Task<Result<TakeoverResult>> Coordinator::take_over(const proto::AdminRequest::TakeOver& options) {
+  if (is_serving() && options.accept_data_loss()) co_return co_await discard_damaged_ranges();
   if (is_serving()) co_return TakeoverResult();
   if (const auto running = operator_takeover_.lock(); running && !running->result) {
     co_return make_error(ErrorCode::kUnavailable, "another takeover request is in progress");
@@ -127,6 +128,33 @@ Task<Result<TakeoverResult>> Coordinator::take_over(const proto::AdminRequest::T
                                   node_.get_name(), get_message(standby_.get_mailbox_status()));
   }
   co_return takeover->result.value_or(TakeoverResult());
+}
+
+Task<Result<TakeoverResult>> Coordinator::discard_damaged_ranges() {
+  DamageTable& damage = replica_.get_ring().get_damage_table();
+  if (damage.get_range_count() == 0) co_return TakeoverResult();
+  const uint64_t previous_lost_count = damage.get_counters().lost_range_count;
+  ownership_->abandon_unreachable_copies();
+  const Settings::Detection& detection = node_.get_settings().detection;
+  const TimePoint deadline =
+      node_.runtime.get_time() + (kRequestTimeoutPeriods * detection.peer_timeout);
+  while (damage.get_range_count() > 0) {
+    if (node_.runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout, "{} damaged journal ranges still await a repair",
+                           damage.get_range_count());
+    }
+    co_await sleep_for(node_.runtime, detection.heartbeat_interval);
+  }
+  TakeoverResult result;
+  result.data_loss = fmt::format(
+      "discarded {} damaged journal ranges; their sectors fail with EIO until they are overwritten",
+      damage.get_counters().lost_range_count - previous_lost_count);
+  if (is_serving()) co_return result;
+  co_return make_error(
+      ErrorCode::kUnavailable,
+      "a damaged record was not known to be committed, so {} takes the pool again; "
+      "see `pairstore status`",
+      node_.get_name());
 }
 
 void Coordinator::drop_mirror() {

@@ -39,6 +39,8 @@ class Ownership {
   Task<bool> wait_until_journal_committed(Duration timeout);
   void handle_partner_change();
   void drop_mirror(std::string_view reason);
+  // Requires is_serving().
+  void abandon_unreachable_copies() { repairer_->abandon_unreachable_copies(); }
   // Only the first cause counts.
   void end_epoch(const Error& cause);
 

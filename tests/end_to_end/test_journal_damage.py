@@ -18,6 +18,11 @@ WRITE_SIZE = 8192
 COMMAND_RECORD_TYPE = 5
 # JournalCommand.host_command, with field 1000 as its operation.
 UNKNOWN_COMMAND = b"\x0a\x03\xc2\x3e\x00"
+REGION_HEADER_FIELD_OFFSETS = {
+    "magic": 0, "version": 8, "pool_name": 12, "region_size": 16, "journal_id": 24, "boot_id": 32,
+    "shelf0_epoch": 50, "shelf1_epoch": 66, "acknowledged_lsn": 104, "pool_uuid": 120,
+    "controller_name": 136}
+REGION_HEADER_COPY_OFFSET = 2048
 
 pytestmark = pytest.mark.cluster_settings(
     {**STALL_TOLERANT_SETTINGS, "checkpoint.interval": "1h", "giveback.automatic": False})
@@ -39,6 +44,12 @@ class JournaledWrite:
 
     def verify_contents(self):
         assert self.handle.pread(WRITE_SIZE, WRITE_OFFSET) == self.data
+
+    def verify_loss_of_first_sector(self):
+        with pytest.raises(nbd.Error, match="Input/output error"):
+            self.handle.pread(SECTOR_SIZE, WRITE_OFFSET)
+        other_sectors = self.handle.pread(WRITE_SIZE - SECTOR_SIZE, WRITE_OFFSET + SECTOR_SIZE)
+        assert other_sectors == self.data[SECTOR_SIZE:]
 
 
 @pytest.fixture
@@ -86,29 +97,80 @@ def test_flipped_bit_is_repaired_from_the_disk_log(cluster, write):
 
 
 def test_only_a_sector_without_an_intact_copy_fails(cluster, write):
-    def verify_sectors():
-        with pytest.raises(nbd.Error, match="Input/output error"):
-            write.handle.pread(SECTOR_SIZE, WRITE_OFFSET)
-        other_sectors = write.handle.pread(WRITE_SIZE - SECTOR_SIZE, WRITE_OFFSET + SECTOR_SIZE)
-        assert other_sectors == write.data[SECTOR_SIZE:]
-
     # A running controller would repair the first copy from the second.
     cluster.run_dev("pause", *CONTROLLERS)
     for journal in write.journals.values():
         journal.flip_bit(write.payload_offset)
     cluster.run_dev("resume", *CONTROLLERS)
-    verify_sectors()
+    write.verify_loss_of_first_sector()
     wait_for_checkpoint(cluster, OWNER)
-    verify_sectors()
+    write.verify_loss_of_first_sector()
     cluster.wait_for_pools(OWNER, journal_lost_range_count=1)
     write.write_new_data()
     write.verify_contents()
 
 
-def test_damaged_journal_of_a_stopped_controller_waits_for_the_partner(cluster, write):
+@pytest.mark.parametrize("survivor, dead", [(OWNER, PARTNER), (PARTNER, OWNER)])
+def test_operator_discards_only_the_sector_that_a_dead_controller_has(cluster, write, survivor,
+                                                                      dead):
+    write.verify_contents()  # The read tells the mirror that the write is committed.
+    cluster.run_dev("pause", *CONTROLLERS)
+    write.journals[survivor].flip_bit(write.payload_offset)
+    cluster.run_dev("kill", dead)
+    cluster.run_dev("resume", survivor)
+    cluster.wait_for_pools(OWNER, journal_damaged_range_count=1, mirror_state="stale")
+    assert "--accept-data-loss" in cluster.run("status").stdout
+    [pool] = cluster.get_pools(OWNER)
+    later_data = random.Random(1).randbytes(pool["journal_size_bytes"] + 2**20)
+    later_write = write.handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(later_data)), 2**20)
+
+    def is_journal_full():
+        return cluster.get_pools(OWNER)[0]["journal_used_bytes"] > 0.8 * pool["journal_size_bytes"]
+
+    while write.handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
+        write.handle.poll(-1)
+    wait_until(is_journal_full)
+    cluster.run("takeover", dead)
+    cluster.wait_for_pools(OWNER, journal_damaged_range_count=1, journal_lost_range_count=0)
+
+    result = cluster.run("takeover", dead, "--accept-data-loss")
+    assert "discarded 1 damaged" in result.stdout
+    while not write.handle.aio_command_completed(later_write):
+        write.handle.poll(-1)
+    assert write.handle.pread(len(later_data), 2**20) == later_data
+    write.verify_loss_of_first_sector()
+    write.write_new_data()
+    write.verify_contents()
+
+
+@pytest.mark.parametrize("base_offset", [0, REGION_HEADER_COPY_OFFSET], ids=["header", "copy"])
+def test_stopped_controller_starts_with_a_damaged_region_header(cluster, write, base_offset):
+    cluster.run_dev("kill", OWNER)
+    for offset in REGION_HEADER_FIELD_OFFSETS.values():
+        write.journals[OWNER].flip_bit(base_offset + offset + 1)
+    cluster.run_dev("start", OWNER)
+    cluster.wait_for_pools(state="online", mirror_state="in_sync", takeover_possible=True)
+    cluster.run_dev("kill", PARTNER)
+    write.verify_contents()
+
+
+@pytest.mark.parametrize("field", ["shelf0_epoch", "pool_uuid"])
+def test_running_partner_takes_over_with_a_damaged_region_header(cluster, write, field):
+    cluster.run_dev("kill", "pair0-shelf2")
+    write.journals[PARTNER].flip_bit(REGION_HEADER_FIELD_OFFSETS[field])
+    cluster.run_dev("kill", OWNER)
+    cluster.wait_for_pools(OWNER, state="online", current_owner=PARTNER)
+    write.verify_contents()
+
+
+@pytest.mark.parametrize("header_field", [None, "acknowledged_lsn"])
+def test_damaged_journal_of_a_stopped_controller_waits_for_the_partner(cluster, write,
+                                                                       header_field):
     cluster.run_dev("pause", *CONTROLLERS)
     cluster.run_dev("kill", *CONTROLLERS)
     write.journals[OWNER].flip_bit(write.payload_offset)
+    if header_field:
+        write.journals[OWNER].flip_bit(REGION_HEADER_FIELD_OFFSETS[header_field])
     cluster.run_dev("start", OWNER)
     wait_until(lambda: "is damaged" in cluster.get_pools(OWNER)[0]["reason"])
     cluster.run_dev("start", PARTNER)
@@ -133,6 +195,17 @@ def test_record_of_a_newer_release_keeps_the_pool_offline(cluster, write, record
         return reason in pool["reason"]
 
     wait_until(is_offline_with_reason)
+
+
+@pytest.mark.parametrize("controller", CONTROLLERS)
+def test_journal_that_was_truncated_while_stopped_is_completed(cluster, write, controller):
+    cluster.run_dev("pause", *CONTROLLERS)
+    cluster.run_dev("kill", *CONTROLLERS)
+    os.truncate(write.journals[controller].path, write.payload_offset + SECTOR_SIZE)
+    cluster.run_dev("start", controller)
+    wait_until(lambda: "is damaged" in cluster.get_pools(OWNER)[0]["reason"])
+    cluster.run_dev("start", *(name for name in CONTROLLERS if name != controller))
+    write.verify_contents()
 
 
 def test_controller_whose_journal_is_truncated_exits_and_returns(cluster, write):

@@ -67,7 +67,8 @@ void append_pool_notes(const Json& pool, Table& notes) {
   if (pool["journal_damaged_range_count"] != 0) {
     add_note(
         "The journal is damaged, and reads and checkpoints wait for an intact copy: start both "
-        "controllers and every shelf");
+        "controllers and every shelf. If the partner is lost, `pairstore takeover PARTNER "
+        "--accept-data-loss` discards the damaged sectors");
   }
   if (!pool["takeover_possible"].get<bool>()) {
     add_note("Takeover is not possible: " + get_text("takeover_obstacle"));

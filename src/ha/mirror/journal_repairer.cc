@@ -75,7 +75,8 @@ Task<> JournalRepairer::run_attempt(Attempt& attempt) {
   co_await condition_.wait_until(
       [&] { return attempt.ranges.empty() || attempt.pending_read_count == 0; });
   for (const ChecksummedRange& range : attempt.ranges) {
-    handle_failed_repair(range, range.offset < committed_offset, attempt.has_read_all_copies);
+    handle_failed_repair(range, range.offset < committed_offset,
+                         attempt.has_read_all_copies || range.offset < abandoned_end_offset_);
   }
 }
 
@@ -157,8 +158,9 @@ void JournalRepairer::handle_failed_repair(const ChecksummedRange& range, bool w
     record_probe("journal.repair_waits");
     if (has_read_all_copies || std::exchange(has_logged_wait_, true)) return;
     logger_.log_error(
-        "the journal is damaged at offset {}, and no intact copy is reachable; start {} and every "
-        "shelf",
+        "the journal is damaged at offset {0}, and no intact copy is reachable; start {1} and "
+        "every "
+        "shelf, or if {1} is lost, run `pairstore takeover {1} --accept-data-loss`",
         range.offset, node_.get_partner_name());
     return;
   }

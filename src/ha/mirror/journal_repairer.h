@@ -27,6 +27,9 @@ class JournalRepairer {
   JournalRepairer& operator=(const JournalRepairer&) = delete;
   ~JournalRepairer();
 
+  // Damage to the records that are live now no longer waits for a copy that is unreachable.
+  void abandon_unreachable_copies() { abandoned_end_offset_ = ring_.get_head().offset; }
+
  private:
   // One attempt to repair nearby ranges, with one read from each copy.
   struct Attempt {
@@ -55,6 +58,7 @@ class JournalRepairer {
   Logger logger_;
   // An earlier owner may have acknowledged the records before this offset.
   uint64_t inherited_end_offset_;
+  uint64_t abandoned_end_offset_ = 0;
   uint64_t scrub_offset_ = 0;
   std::set<uint64_t> lost_offsets_;  // Of live ranges that have been counted as lost.
   bool has_logged_wait_ = false;

@@ -140,7 +140,7 @@ class PoolMover {
   }
 
   Task<Result<std::string>> finish_move(const PoolView& view, bool is_takeover,
-                                        const std::string& loss_report) {
+                                        std::string loss_report) {
     const std::string& name = view.pool.get_pool().name;
     const size_t source_index = 1 - destination_index_;
     if (is_recovery() && !view.get_offline_reason().empty()) {
@@ -157,6 +157,14 @@ class PoolMover {
         co_return make_error(reply.error().code, "{} may still wait for its mirror on {}: {}", name,
                              view.get_controller_name(source_index), reply.error().message);
       }
+    }
+    if (options_.accept_data_loss && awaits_copy_on_source(view)) {
+      proto::AdminRequest request;
+      request.mutable_take_over()->set_accept_data_loss(true);
+      const auto reply = co_await send_admin_request(runtime_, view.pool, destination_index_,
+                                                     request, options_.timeout);
+      if (!reply) co_return make_error(reply.error().code, "{}: {}", name, reply.error().message);
+      if (!reply->message().empty()) loss_report += "; " + reply->message();
     }
     co_return fmt::format("{} is online on {}{}", name, view.record.current_owner(), loss_report);
   }
@@ -191,6 +199,13 @@ class PoolMover {
   bool belongs_to_source(const PoolView& view) const {
     return view.pool.get_pool().home_owner_index != destination_index_ ||
            !is_owned_by_destination(view);
+  }
+
+  // True if the destination's journal is damaged, and the source cannot supply its copy.
+  bool awaits_copy_on_source(const PoolView& view) const {
+    const Result<proto::PoolStatus>& reply = view.replies[destination_index_];
+    return reply && reply->journal_damaged_range_count() > 0 && !reply->is_link_up() &&
+           !view.replies[1 - destination_index_];
   }
 
   bool is_owned_by_destination(const PoolView& view) const {
