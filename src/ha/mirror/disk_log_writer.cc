@@ -95,10 +95,19 @@ void DiskLogWriter::check_for_lagging_shelf() {
 }
 
 void DiskLogWriter::send_writes_to_all() {
-  for (size_t index = 0; index < kShelfCount; ++index) send_writes(index);
+  OffsetRange verified_range;  // The shelves usually get the same bytes.
+  for (size_t index = 0; index < kShelfCount; ++index) send_writes(index, verified_range);
 }
 
-void DiskLogWriter::send_writes(size_t shelf_index) {
+bool DiskLogWriter::verify_once(OffsetRange range, OffsetRange& verified_range) {
+  if (range.begin >= verified_range.begin && range.end <= verified_range.end) return true;
+  if (!ring_.verify_records(range.begin, range.end)) return false;
+  if (range.begin != verified_range.end) verified_range.begin = range.begin;
+  verified_range.end = range.end;
+  return true;
+}
+
+void DiskLogWriter::send_writes(size_t shelf_index, OffsetRange& verified_range) {
   if (!is_running_ || !is_writable(shelf_index)) return;
   if (shelf_index == spare_shelf_index_ && !is_spare_needed()) return;
   ShelfLog& log = shelf_logs_[shelf_index];
@@ -115,7 +124,8 @@ void DiskLogWriter::send_writes(size_t shelf_index) {
     const std::array payload{
         ring_.get_contiguous_bytes(offset, std::min(end_offset_, offset + kMaxDiskTransferSize))};
     // The next retry_failed_writes() after the repair continues here.
-    if (!ring_.verify_records(std::max(offset, start_offset_), offset + payload[0].size())) {
+    if (!verify_once({std::max(offset, start_offset_), offset + payload[0].size()},
+                     verified_range)) {
       record_probe("disk_log.meets_damage");
       return;
     }
@@ -156,7 +166,8 @@ void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset,
     log.durable_offset = log.writes.front().end_offset;
     log.writes.pop_front();
   }
-  send_writes(shelf_index);
+  OffsetRange verified_range;
+  send_writes(shelf_index, verified_range);
 
   std::array<uint64_t, kShelfCount> offsets{};
   std::ranges::transform(shelf_logs_, offsets.begin(), &ShelfLog::durable_offset);

@@ -40,6 +40,11 @@ class DiskLogWriter {
     bool is_complete = false;
   };
 
+  struct OffsetRange {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+  };
+
   struct ShelfLog {
     uint64_t durable_offset = 0;
     std::deque<Write> writes;  // After durable_offset, in order.
@@ -51,7 +56,9 @@ class DiskLogWriter {
   [[nodiscard]] bool is_spare_needed() const;
   void check_for_lagging_shelf();
   void send_writes_to_all();
-  void send_writes(size_t shelf_index);
+  // Skips the verification of verified_range, and extends it by what it verifies.
+  void send_writes(size_t shelf_index, OffsetRange& verified_range);
+  [[nodiscard]] bool verify_once(OffsetRange range, OffsetRange& verified_range);
   void handle_write_reply(size_t shelf_index, uint64_t end_offset, const Result<ByteSpan>& reply);
 
   Clock& clock_;
