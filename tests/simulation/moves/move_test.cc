@@ -241,11 +241,12 @@ TEST_F(MoveTest, LateRestoreIsMoved) {
   ASSERT_TRUE(take_snapshot(0, "data", "old"));
   const SectorValues contents = read_contents(0, "data");
   write_randomly(host_, volume_id_, 20);
+  // A restore that fenced the host would end the round for that reason alone.
+  ASSERT_TRUE(world.run_task(host_.close_session(1s)));
   move_with_late_change([this] {
     proto::Command command;
     command.mutable_restore_snapshot()->set_name("old");
     command.mutable_restore_snapshot()->add_volume_names("data");
-    command.set_is_forced(true);
     ASSERT_TRUE(execute_command(0, command));
   });
   EXPECT_EQ(read_contents(1, "data"), contents);
