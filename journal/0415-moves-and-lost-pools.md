@@ -1,7 +1,7 @@
 # Moves and lost pools
 
-[Entry 0370](0370-moves-that-survive-a-rollback.md) assumed that a recreated destination is harmless, because it has no
-`ACTIVATED` import. Two tests with real processes disproved that.
+[Entry 0370](0370-moves-that-survive-a-rollback.md) assumed that a recreated destination is harmless,
+because it has no `ACTIVATED` import. Two tests with real processes disproved that.
 
 - A mover read the activation, and then polled for the checkpoint that covers it. Its client reconnected to
   the recreated pool, which had the same epoch and data generation. Once that pool's checkpoint passed
