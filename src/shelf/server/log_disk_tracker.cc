@@ -23,11 +23,11 @@ Task<> LogDiskTracker::write_markers() {
   while (std::exchange(has_unmarked_writes_, false)) {
     co_await sleep_for(clock_, interval_);
     if (!log_disk_->get_status() || !mailbox_disk_->get_status() || is_rolled_back()) continue;
-    const Result<uint64_t> generation = co_await log_disk_->advance_write_generation();
+    const Result<uint64_t> generation = co_await log_disk_->write_marker();
     if (!generation) continue;
     marker_.set_disk_id(log_disk_->get_label().disk_id());
     marker_.set_write_generation(*generation);
-    std::ignore = co_await mailbox_disk_->advance_write_generation(set_marker);
+    std::ignore = co_await mailbox_disk_->write_marker(set_marker);
   }
 }
 

@@ -125,6 +125,15 @@ Task<Status> ShelfDisk::grow(uint64_t size_bytes) {
   co_return get_status();
 }
 
+Task<Result<uint64_t>> ShelfDisk::write_marker(LabelChange change) {
+  Result<uint64_t> generation = co_await advance_write_generation(std::move(change));
+  if (!generation && status_) {
+    set_status(forward_error(generation));
+    on_file_change_();
+  }
+  co_return generation;
+}
+
 Task<Result<uint64_t>> ShelfDisk::advance_write_generation(LabelChange change) {
   const LabelChange advance = [&change](proto::DiskLabel& label) {
     label.set_write_generation(label.write_generation() + 1);

@@ -28,7 +28,8 @@ class ShelfDisk {
  public:
   using LabelChange = std::function<void(proto::DiskLabel&)>;
 
-  // on_file_change is called if the file turns out to be overwritten or replaced while it is open.
+  // on_file_change is called if the file turns out to be overwritten or replaced while it is open,
+  // or if it fails outside any request.
   ShelfDisk(Runtime& runtime, ShelfDiskConfig config, Result<std::unique_ptr<DiskFile>> file,
             Callback<> on_file_change);
 
@@ -52,8 +53,9 @@ class ShelfDisk {
   void write(uint64_t offset, ByteSpan data, Durability durability, Callback<Status> on_complete);
   // Also advances the label's write generation, and passes it to on_complete.
   void sync(Callback<Result<uint64_t>> on_complete);
-  // Advances the label's write generation and applies change. A failure leaves the disk in service.
-  Task<Result<uint64_t>> advance_write_generation(LabelChange change = nullptr);
+  // Advances the label's write generation and applies change. Nobody else sees a failure, so it
+  // fails the disk and calls on_file_change.
+  Task<Result<uint64_t>> write_marker(LabelChange change = nullptr);
   // See DiskFile. Only the first call has an effect.
   void allocate_space();
 
@@ -80,6 +82,7 @@ class ShelfDisk {
   [[nodiscard]] Status check_size(const proto::DiskLabel& label) const;
   // Verifies the stored label, and then writes it with change applied, unless change is null.
   Task<Status> update_label(LabelChange change);
+  Task<Result<uint64_t>> advance_write_generation(LabelChange change = nullptr);
   Task<Status> verify_label();
   Task<Status> store_label(proto::DiskLabel label);
   Task<> run_sync(Callback<Result<uint64_t>> on_complete);

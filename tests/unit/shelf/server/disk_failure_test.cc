@@ -87,6 +87,17 @@ TEST_F(ShelfDiskFailureTest, FailedLabelWriteFailsTheDiskUntilTheNextReserve) {
   EXPECT_EQ(execute_request(kRead).status, kOk);
 }
 
+TEST_F(ShelfDiskFailureTest, FailedLogMarkerEndsTheSessionUntilTheNextReserve) {
+  header_.disk_index = kLogDiskIndex;
+  for (const std::string role : {"log", "mailbox"}) {
+    EXPECT_EQ(execute_request(kWriteDurable, block_).status, kOk);
+    intercept_operation(role)(io_error_);
+    EXPECT_EQ(execute_request(kCheckReservation).status, kSessionExpired) << role;
+    reserve_epoch(1);
+    EXPECT_EQ(execute_request(kCheckReservation).status, kOk) << role;
+  }
+}
+
 TEST_F(ShelfDiskFailureTest, RemovedMailboxDiskFailsEveryControlRequest) {
   std::filesystem::remove(get_disk_path("mailbox"));
   for (const ShelfOpcode opcode : {kWriteMailbox, kCheckReservation, kInspect}) {
