@@ -93,7 +93,8 @@ std::unique_ptr<OwnedBatch> LogStoreFixture::apply_changes(const Changes& change
 
 bool LogStoreFixture::try_commit_changes(const Changes& changes, uint64_t max_event_count) {
   if (HasFailure()) return true;
-  Volumes volumes = volumes_;
+  // Only a crash needs the previous model, whose copy takes time proportional to the pool's size.
+  Volumes volumes = max_event_count == UINT64_MAX ? std::move(volumes_) : volumes_;
   const std::unique_ptr<OwnedBatch> owned = apply_changes(changes, volumes);
   Task<Result<std::string>> checkpoint = store_->write_checkpoint(owned->batch);
   EXPECT_TRUE(bed_.run_until([&] { return !checkpoint.is_running() || max_event_count-- == 0; }));

@@ -58,9 +58,9 @@ TEST_P(ParityReserveTest, PoolThatFillsWithAShelfDownKeepsParity) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, ParityReserveTest,
-                         testing::Values(PoolShape{8, 1}, PoolShape{8, 2}, PoolShape{32, 1},
-                                         PoolShape{32, 2}, PoolShape{32, 3}, PoolShape{32, 4},
-                                         PoolShape{32, 8}),
+                         testing::Values(PoolShape{8, 1}, PoolShape{8, 2}, PoolShape{64, 1},
+                                         PoolShape{64, 2}, PoolShape{64, 3}, PoolShape{64, 4},
+                                         PoolShape{64, 8}),
                          testing::PrintToStringParamName());
 
 }  // namespace
