@@ -19,10 +19,11 @@ COMMAND_RECORD_TYPE = 5
 # JournalCommand.host_command, with field 1000 as its operation.
 UNKNOWN_COMMAND = b"\x0a\x03\xc2\x3e\x00"
 REGION_HEADER_FIELD_OFFSETS = {
-    "magic": 0, "version": 8, "pool_name": 12, "region_size": 16, "journal_id": 24, "boot_id": 32,
+    "version": 8, "pool_name": 12, "region_size": 16, "journal_id": 24, "boot_id": 32,
     "shelf0_epoch": 50, "shelf1_epoch": 66, "acknowledged_lsn": 104, "pool_uuid": 120,
     "controller_name": 136}
 REGION_HEADER_COPY_OFFSET = 2048
+REGION_MAGIC_OFFSET = 0
 
 pytestmark = pytest.mark.cluster_settings(
     {**STALL_TOLERANT_SETTINGS, "checkpoint.interval": "1h", "giveback.automatic": False})
@@ -152,6 +153,17 @@ def test_stopped_controller_starts_with_a_damaged_region_header(cluster, write, 
     cluster.wait_for_pools(state="online", mirror_state="in_sync", takeover_possible=True)
     cluster.run_dev("kill", PARTNER)
     write.verify_contents()
+
+
+def test_foreign_journal_with_a_damaged_magic_is_not_overwritten(cluster, write):
+    cluster.stop()
+    journal = write.journals[OWNER]
+    journal.path.write_bytes(write.journals[PARTNER].path.read_bytes())
+    journal.flip_bit(REGION_MAGIC_OFFSET)
+    contents = journal.path.read_bytes()
+    result = cluster.run_dev("start", OWNER, expected_status=1)
+    assert "journal of another controller" in result.stderr
+    assert journal.path.read_bytes() == contents
 
 
 @pytest.mark.parametrize("field", ["shelf0_epoch", "pool_uuid"])
