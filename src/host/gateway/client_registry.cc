@@ -59,11 +59,12 @@ const ClientRecord* ClientRegistry::find_earlier_record(const ClientRecord& clie
 
 Status ClientRegistry::add_connection(const ClientRecord& client) {
   if (connection_counts_[client]++ > 0) return {};
+  const ClientRecord* earlier = find_earlier_record(client);
+  auto replaced = earlier_records_.extract(earlier == nullptr ? client : *earlier);
   Status status = save_records();
   if (!status) {
     connection_counts_.erase(client);
-  } else if (const ClientRecord* earlier = find_earlier_record(client)) {
-    earlier_records_.erase(ClientRecord(*earlier));
+    earlier_records_.insert(std::move(replaced));
   }
   return status;
 }

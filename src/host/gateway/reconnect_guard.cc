@@ -9,12 +9,13 @@ namespace pairstore {
 namespace {
 
 // Returns an empty string if the volume is as the client left it.
-std::string_view describe_volume_change(const ClientRecord& earlier, const ClientRecord& current) {
+std::string_view describe_volume_change(const ClientRecord& earlier, const ClientRecord& current,
+                                        bool is_read_only) {
   // A pool of release 0.1.0 reports no identity.
   if (earlier.volume_uuid == Uuid().to_text()) return "";
   if (earlier.volume_uuid != current.volume_uuid) return "replaced by another of its name";
   if (earlier.content_id != current.content_id) return "restored from a snapshot or rolled back";
-  if (earlier.writer_change_count != current.writer_change_count)
+  if (!is_read_only && earlier.writer_change_count != current.writer_change_count)
     return "claimed by another writer";
   return "";
 }
@@ -44,12 +45,13 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     if (!registration) co_return registration;
     const auto transmission = server_->serve_connection(std::move(stream), negotiated);
     const Status status = co_await transmission;
-    if (is_current && !is_stopping_) log_failure(registry_.remove_connection(client));
+    // A client that this gateway's exit has disconnected may reconnect to the next one.
+    const bool is_interrupted = !status && status.error().code == ErrorCode::kCancelled;
+    if (is_current && !is_interrupted) log_failure(registry_.remove_connection(client));
     co_return status;
   }
 
   Task<> shut_down(Duration timeout, bool keeps_claims) override {
-    is_stopping_ = true;
     return server_->shut_down(timeout, keeps_claims);
   }
 
@@ -69,7 +71,8 @@ class ReconnectGuard final : public nbd::ConnectionServer {
   // Returns false if the client is not outdated.
   bool restrict_outdated_client(const ClientRecord& client, nbd::NegotiatedExport& negotiated) {
     const ClientRecord* earlier = registry_.find_earlier_record(client);
-    const std::string_view change = earlier ? describe_volume_change(*earlier, client) : "";
+    const std::string_view change =
+        earlier ? describe_volume_change(*earlier, client, negotiated.is_read_only) : "";
     if (change.empty()) return false;
     const std::string message = fmt::format(
         "volume '{}' has been {} since process {} was last connected, so its cached data is "
@@ -80,8 +83,8 @@ class ReconnectGuard final : public nbd::ConnectionServer {
             : "");
     logger_.log_error("refusing requests: {}", message);
     negotiated.write_permission = make_error(ErrorCode::kReservationConflict, "{}", message);
-    if (earlier->volume_uuid != client.volume_uuid) {
-      negotiated.read_permission = make_error(ErrorCode::kNotFound, "{}", message);
+    if (earlier->volume_uuid != client.volume_uuid || earlier->content_id != client.content_id) {
+      negotiated.read_permission = make_error(ErrorCode::kDataLoss, "{}", message);
     }
     return true;
   }
@@ -95,7 +98,6 @@ class ReconnectGuard final : public nbd::ConnectionServer {
   uint64_t boot_id_;
   ClientRegistry registry_;
   Logger logger_{"nbd"};
-  bool is_stopping_ = false;
 };
 
 }  // namespace

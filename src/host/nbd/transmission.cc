@@ -49,6 +49,12 @@ Task<Status> Transmission::serve_requests() {
   co_return status_;
 }
 
+void Transmission::shut_down() {
+  if (state_ != State::kStopped)
+    status_ = make_error(ErrorCode::kCancelled, "the gateway is stopping");
+  stop_reading();
+}
+
 // The export admits nothing until the pool has answered this connection's requests, so that a write
 // that the client has abandoned cannot be applied after a write on its next connection.
 void Transmission::stop_reading() {

@@ -16,12 +16,14 @@ class Transmission final : private StreamHandler {
                const NegotiatedExport& negotiated, Admission& admission);
 
   // Ends once the connection has closed and the pool has answered all of its requests. Returns an
-  // error if the client violated the protocol.
+  // error if the client violated the protocol, and kCancelled if shut_down() has disconnected it.
   Task<Status> serve_requests();
   // Reads no more requests. The connection closes once those already submitted are answered.
-  void stop_reading();
+  void shut_down();
 
  private:
+  void stop_reading();
+
   enum class State : uint8_t {
     kReadingHeader,
     kAwaitingAdmission,  // next_request_ has a header. The stream is paused.

@@ -27,7 +27,7 @@ Task<Status> TransmissionServer::serve_connection(std::unique_ptr<Stream> stream
 }
 
 Task<> TransmissionServer::shut_down(Duration timeout, bool keeps_claims) {
-  for (Transmission* transmission : transmissions_) transmission->stop_reading();
+  for (Transmission* transmission : transmissions_) transmission->shut_down();
   const auto wait =
       disconnect_condition_.wait_until([this] { return transmissions_.empty(); }, timeout);
   const bool is_drained = co_await wait;
