@@ -84,6 +84,10 @@ class FramedConnection final : public Connection, private StreamHandler {
 
   [[nodiscard]] const Principal& get_principal() const override { return principal_; }
 
+  [[nodiscard]] std::string get_peer_host() const override {
+    return stream_ ? stream_->get_peer_host() : "";
+  }
+
  private:
   [[nodiscard]] bool is_established() const { return !handshake_ && !close_error_; }
 

@@ -38,6 +38,8 @@ class Connection {
   virtual void set_reading_paused(bool is_paused) = 0;
   // Of the connecting side.
   [[nodiscard]] virtual const Principal& get_principal() const = 0;
+  // See Stream::get_peer_host().
+  [[nodiscard]] virtual std::string get_peer_host() const = 0;
 
   void send_frame(FrameType type, std::initializer_list<ByteSpan> parts) {
     send_frame_parts(type, parts);

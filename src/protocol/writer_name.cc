@@ -67,8 +67,13 @@ std::string get_writer_socket_path(std::string_view writer_name) {
   return is_gateway ? path : "";
 }
 
-bool can_share_claim(std::string_view first_name, std::string_view second_name) {
+bool have_same_machine(std::string_view first_name, std::string_view second_name) {
   return get_writer_machine(first_name) == get_writer_machine(second_name);
+}
+
+std::string parse_gateway_volume_name(const std::string& instance_name) {
+  if (parse_gateway_origin(instance_name).empty()) return "";
+  return instance_name.substr(instance_name.rfind(':') + 1);
 }
 
 }  // namespace pairstore

@@ -30,7 +30,10 @@ std::string_view get_writer_machine(std::string_view writer_name);
 // Returns an empty path unless the writer is a gateway.
 std::string get_writer_socket_path(std::string_view writer_name);
 
-// True if both may write one unshared volume: they belong to one host or machine.
-bool can_share_claim(std::string_view first_name, std::string_view second_name);
+// True if both names belong to one host or machine, or neither states an origin.
+bool have_same_machine(std::string_view first_name, std::string_view second_name);
+
+// Returns an empty name unless instance_name is that of a gateway's session.
+std::string parse_gateway_volume_name(const std::string& instance_name);
 
 }  // namespace pairstore

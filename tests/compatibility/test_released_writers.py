@@ -1,8 +1,16 @@
-"""Journals in which release 0.1.0 has done what the writer rules of this release refuse."""
+"""The clients and journals of release 0.1.0 under the writer rules of this release."""
+
+import contextlib
+import dataclasses
+import signal
+import subprocess
 
 import pytest
 
 from compatibility.test_upgrade import PAIR_NODES, release_directory, released
+from end_to_end.test_writers import ReconnectingClient
+from harness.cluster import COMMAND_TIMEOUT_SECONDS
+from harness.controller_proxy import ControllerProxy
 from harness.gateway import Gateway
 from harness.hosts import register_host
 
@@ -13,6 +21,13 @@ SECTOR_SIZE = 512
 
 def write_sector(handle, character):
     handle.pwrite(character.encode() * SECTOR_SIZE, 0)
+
+
+def upgrade_cluster(released, cluster):
+    released.stop()
+    cluster.run_dev("up")
+    cluster.wait_for_pools(state="online", mirror_state="in_sync", takeover_possible=True)
+    return cluster
 
 
 @pytest.mark.parametrize("is_crash", [False, True], ids=["clean-stop", "dirty-journals"])
@@ -50,3 +65,63 @@ def test_replay_keeps_the_released_results(unstarted_cluster, released, is_crash
         with Gateway(cluster, ["restored"], socket_path=gateway.socket_path) as upgraded:
             write_sector(upgraded.connect("restored"), "d")
     cluster.run("volume", "delete", "restored")
+
+
+@pytest.mark.parametrize("is_gateway_released", [False, True], ids=["new-gateway", "old-gateway"])
+def test_released_programs_write_beside_a_gateway_of_their_machine(
+        unstarted_cluster, released, release_directory, is_gateway_released):
+    def append_record(view):
+        return subprocess.run([release_directory / "append_records", view.config_path, "data"],
+                              input="record\n", capture_output=True, text=True,
+                              timeout=COMMAND_TIMEOUT_SECONDS)
+
+    released.create_volume("data", size="1M")
+    cluster = upgrade_cluster(released, unstarted_cluster)
+    with (Gateway(released if is_gateway_released else cluster, ["data"]) as gateway,
+          ControllerProxy(cluster) as other_machine):
+        handle = gateway.connect("data")
+        write_sector(handle, "a")
+        for killed_nodes in (["pair0-a"], []):
+            assert "attached for writing" in append_record(other_machine.view).stderr
+            assert append_record(cluster).returncode == 0
+            released.run("bench", "data", "--duration", "200ms", "--overwrite")
+            write_sector(handle, "b")
+            for node in killed_nodes:
+                cluster.run_dev("kill", node)
+                write_sector(handle, "c")
+    cluster.run("volume", "delete", "data")
+
+
+def test_idle_released_gateway_of_a_shared_volume_is_a_writer(unstarted_cluster, released):
+    released.run("volume", "create", "data", "--size", "1M", "--shared")
+    with Gateway(released, ["data"]) as gateway:
+        write_sector(gateway.connect("data"), "a")
+        cluster = upgrade_cluster(released, unstarted_cluster)
+        refusal = cluster.run("volume", "delete", "data", expected_status=1).stderr
+        assert str(gateway.socket_path) in refusal
+
+
+@pytest.mark.parametrize("is_gateway_released", [False, True], ids=["new-gateway", "old-gateway"])
+@pytest.mark.parametrize("kind", ["registered", "cluster-file"])
+def test_client_sees_no_error_through_upgrade_takeover_and_gateway_restarts(
+        unstarted_cluster, released, kind, is_gateway_released):
+    released.create_volume("data")
+    old_host = register_host(released, "db1", "data") if kind == "registered" else released
+    new_host = dataclasses.replace(old_host, binary=unstarted_cluster.binary)
+    with contextlib.ExitStack() as stack:
+        gateway = stack.enter_context(
+            Gateway(old_host if is_gateway_released else new_host, ["data"]))
+        clients = [stack.enter_context(ReconnectingClient(gateway, "data"))]
+        assert clients[0].write_block("a")
+        cluster = upgrade_cluster(released, unstarted_cluster)
+        clients.append(stack.enter_context(ReconnectingClient(gateway, "data")))
+        assert all(client.write_block("b") for client in clients)
+        cluster.run_dev("kill", "pair0-a")
+        for stop_signal in (signal.SIGKILL, signal.SIGTERM, signal.SIGKILL):
+            gateway.process.send_signal(stop_signal)
+            gateway.process.wait()
+            for client in clients:
+                client.start_write("c")
+            gateway = stack.enter_context(
+                Gateway(new_host, ["data"], socket_path=gateway.socket_path))
+            assert all(client.finish_write() for client in clients)

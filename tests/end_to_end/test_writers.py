@@ -6,13 +6,16 @@ import re
 import signal
 import subprocess
 import sys
+import tempfile
 import uuid
+from pathlib import Path
 
 import nbd
 import pytest
 
 from harness.bench_process import BenchProcess
 from harness.cluster import BUILD_DIRECTORY, COMMAND_TIMEOUT_SECONDS, CONTROLLERS, WATCHDOGS
+from harness.controller_proxy import ControllerProxy
 from harness.gateway import Gateway
 from harness.hosts import read_audit_records, register_host
 from harness.waiting import wait_until
@@ -254,6 +257,54 @@ def test_library_processes_write_beside_each_other(cluster):
             subprocess.run(command, input="record\n", text=True, check=True,
                            timeout=COMMAND_TIMEOUT_SECONDS)
         assert first.communicate()[0] == "3 of 3 records are intact\n"
+
+
+def test_killed_library_process_does_not_overwrite_its_successor(cluster, cleanup):
+    cluster.create_volume("data")
+    proxy = cleanup.enter_context(ControllerProxy(cluster))
+    program = BUILD_DIRECTORY / "append_records"
+    proxy.hold_write(b"late record")
+    with subprocess.Popen([program, proxy.view.config_path, "data"], stdin=subprocess.PIPE,
+                          text=True) as killed:
+        print("late record", file=killed.stdin, flush=True)
+        assert proxy.is_holding_write.wait(COMMAND_TIMEOUT_SECONDS)
+        killed.kill()
+    subprocess.run([program, cluster.config_path, "data"], input="successor\n", text=True,
+                   check=True, timeout=COMMAND_TIMEOUT_SECONDS)
+    proxy.release_write()
+    assert proxy.has_answered_write.wait(COMMAND_TIMEOUT_SECONDS)
+    assert read_block(cluster).startswith(b"successor")
+
+
+@pytest.mark.parametrize("is_connected", [False, True], ids=["disconnected", "connected"])
+def test_process_reads_a_restored_volume_only_if_it_had_disconnected(cluster, is_connected):
+    cluster.create_volume("data")
+    cluster.run("snapshot", "create", "data@empty")
+    with tempfile.TemporaryDirectory() as directory:
+        socket_path = Path(directory) / "nbd.sock"
+        with Gateway(cluster, ["data"], socket_path=socket_path) as gateway:
+            handle = gateway.connect("data")
+            handle.pwrite(b"a" * BLOCK_SIZE, 0)
+            if not is_connected:
+                handle.shutdown()
+        cluster.run("snapshot", "restore", "data@empty", "--yes")
+        with Gateway(cluster, ["data"], socket_path=socket_path) as gateway:
+            refusal = pytest.raises(nbd.Error, match="EIO")
+            with refusal if is_connected else contextlib.nullcontext():
+                assert gateway.connect("data").pread(BLOCK_SIZE, 0) == bytes(BLOCK_SIZE)
+
+
+def test_gateway_replaces_all_killed_gateways_of_its_machine(cluster, cleanup):
+    cluster.create_volume("data")
+    gateways = [cleanup.enter_context(Gateway(cluster, ["data"])) for _ in range(3)]
+    for gateway in gateways:
+        write_block(gateway, "a")
+    for gateway in gateways:
+        gateway.process.kill()
+        gateway.process.wait()
+    with Gateway(cluster, ["data"]) as successor:
+        write_block(successor, "b")
+    cluster.run("volume", "delete", "data")
 
 
 def test_creations_without_a_manager_have_at_most_one_winner(cluster):

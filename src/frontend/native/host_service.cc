@@ -21,6 +21,14 @@ void send_reply_frame(Connection& connection, const HostRequest& request, Result
       {view_struct_bytes(reply), result ? *result : view_as_bytes(result.error().message)});
 }
 
+// Protocol Buffers keep the last value of a field, so this replaces one that the client has sent.
+Bytes append_peer_address(ByteSpan open_session, const std::string& peer_address) {
+  proto::OpenSession suffix;
+  suffix.set_peer_address(peer_address);
+  const std::string encoding = std::string(view_as_text(open_session)) + suffix.SerializeAsString();
+  return copy_bytes(view_as_bytes(encoding));
+}
+
 }  // namespace
 
 HostService::HostService(Clock& clock, const PoolLocator& pool, PoolPort& port)
@@ -89,7 +97,12 @@ void HostService::handle_frame(Host& host, FrameType type, ByteSpan body) {
   if (host.path.volume_id == 0) host.path.volume_id = request->volume_id;
 
   if (request->opcode == HostOpcode::kKeepalive) send_announcement(host);
-  host.channel->submit_request(*request, body);
+  if (request->opcode == HostOpcode::kOpenSession) {
+    const std::string peer_address = host.path.is_relayed ? "" : host.connection->get_peer_host();
+    host.channel->submit_request(*request, append_peer_address(body, peer_address));
+  } else {
+    host.channel->submit_request(*request, body);
+  }
   update_flow_control(host);
 }
 

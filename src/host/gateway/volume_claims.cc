@@ -30,7 +30,7 @@ proto::AccessCommand::AttachVolume make_claim_conditions(const ClaimRequest& req
     conditions.set_is_resumption(true);
   }
   for (const std::string& name : volume.writer_names) {
-    if (is_abandoned_gateway(request.gateway, name)) conditions.set_replaced_writer_name(name);
+    if (is_abandoned_gateway(request.gateway, name)) conditions.add_replaced_writer_names(name);
   }
   return conditions;
 }
@@ -39,6 +39,10 @@ Result<VolumeDescription> claim_volume(const ClaimRequest& request, UringRuntime
                                        ClusterClient& client, const std::string& name) {
   const auto volume = runtime.run_task(client.find_mapped_volume(name));
   if (!volume) return volume;
+  if (!volume->writer_names.empty() && request.mode == AttachMode::kDefault) {
+    // See replaced_writer_names. After a failure, the claim reports the error.
+    std::ignore = runtime.run_task(client.get_volume_client(*volume).open_session());
+  }
   const auto conditions = make_claim_conditions(request, *volume);
   // The pool compares the identity only when it grants a claim, and a reader takes none.
   const Status status =

@@ -34,9 +34,11 @@ std::string describe_access_command(const PoolState& state, const proto::AccessC
     case proto::AccessCommand::kAttachVolume: {
       const Volume* volume = state.get_catalog().find_by_id(command.attach_volume().volume_id());
       if (volume == nullptr) return "";
-      const std::string& replaced_name = command.attach_volume().replaced_writer_name();
+      const auto& replaced_names = command.attach_volume().replaced_writer_names();
       return "attach " + volume->name() +
-             (replaced_name.empty() ? "" : ", replacing " + replaced_name) +
+             (replaced_names.empty()
+                  ? ""
+                  : fmt::format(", replacing {}", fmt::join(replaced_names, " and "))) +
              (command.attach_volume().is_forced() ? describe_fencing(state, volume) : "");
     }
     case proto::AccessCommand::kPutHost:

@@ -260,6 +260,17 @@ void AccessControl::replace_session(ClientId client_id, ClientId successor_id) {
 
 void AccessControl::upgrade_writers() {
   claims_.rename_administrator_writers(std::bind_front(&AccessControl::get_writer_name, this));
+  // Release 0.1.0 recorded no writers of a shared volume, but a gateway's session names its volume.
+  proto::PoolMetadata metadata;
+  sessions_.save(metadata);
+  for (const proto::PoolMetadata::Session& session : metadata.sessions()) {
+    const Volume* volume =
+        catalog_.find_by_name(parse_gateway_volume_name(session.instance_name()));
+    if (volume == nullptr || session.is_fenced() || !claims_.is_shared(volume->id())) continue;
+    if (check_write(session.client_id(), /*sequence_number=*/0, volume->id())) {
+      record_write(session.client_id(), volume->id());
+    }
+  }
 }
 
 void AccessControl::upgrade_mappings() {
@@ -297,9 +308,12 @@ void AccessControl::fence_writers(const std::string& volume_name) {
 }
 
 void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access) {
-  // Client IDs have no meaning outside their pool.
+  // Client IDs have no meaning outside their pool, which may also see other peer addresses.
   access.clear_writer_client_ids();
-  for (proto::VolumeAccess::Writer& writer : *access.mutable_writers()) writer.clear_client_ids();
+  for (proto::VolumeAccess::Writer& writer : *access.mutable_writers()) {
+    writer.clear_client_ids();
+    writer.clear_peer_address();
+  }
   for (proto::VolumeAccess::Fence& fence : *access.mutable_fences()) fence.clear_last_client_id();
   remove_volume(volume_id);
   load_volume(volume_id, access);
@@ -322,14 +336,16 @@ WriterSession AccessControl::get_writer(ClientId client_id) const {
 }
 
 WriterSession AccessControl::get_writer(ClientId client_id, const SessionOwner& owner) const {
-  std::string_view name;
+  WriterSession writer{.name = get_host_name(owner.credential_id),
+                       .client_id = client_id,
+                       .first_client_id = owner.first_client_id};
   if (owner.credential_id == kAdministratorCredentialId && catalog_.has_lifetime() &&
       !is_mutation_enabled("writer-origin")) {
-    name = writer_sessions_.get_writer_name(client_id);
+    const proto::AccessState::Session& session = writer_sessions_.get_session(client_id);
+    if (!session.writer_name().empty()) writer.name = session.writer_name();
+    writer.peer_address = session.peer_address();
   }
-  return {.name = name.empty() ? get_host_name(owner.credential_id) : name,
-          .client_id = client_id,
-          .first_client_id = owner.first_client_id};
+  return writer;
 }
 
 const MappingOptions* AccessControl::find_mapping(CredentialId credential_id,

@@ -14,12 +14,15 @@ namespace pairstore {
 
 // The writers and fences that one volume can have, beyond those of registered hosts.
 inline constexpr size_t kMaxWriterCount = 4096;
+// Above this number of fences, the administrator's lifted ones are merged when it has no writer.
+inline constexpr size_t kMaxUnmergedFenceCount = 32;
 
 // A session that writes.
 struct WriterSession {
   std::string_view name;  // See protocol/writer_name.h.
   ClientId client_id = 0;
   ClientId first_client_id = 0;  // Differs from client_id once a session of the client has expired.
+  std::string_view peer_address;  // Empty if it is unknown, and for a registered host.
 };
 
 // The fence of a machine covers its gateways, and that of the administrator all its machines.
@@ -85,27 +88,39 @@ class WriterClaims {
   void set_shared(VolumeId volume_id, bool is_shared);
 
  private:
+  struct Writer {
+    absl::btree_set<ClientId> client_ids;
+    std::string peer_address;
+  };
+
   struct Claim {
     bool is_shared = false;
     // False if the volume has no writer, is shared, or has not been written since it was shared.
     bool is_held = false;
-    std::map<std::string, absl::btree_set<ClientId>, std::less<>> writers;  // By writer name.
+    std::map<std::string, Writer, std::less<>> writers;                     // By writer name.
     std::map<std::string, proto::VolumeAccess::Fence, std::less<>> fences;  // By writer name.
     std::string last_writer_name;  // Without a socket path.
     uint64_t writer_change_count = 0;
 
-    // Returns the writer that excludes writer_name, or an empty name.
-    [[nodiscard]] std::string_view find_other_holder(std::string_view writer_name) const;
+    // True if the session belongs to the host or machine of holder_name, which is in writers. If
+    // either states no origin, their peer addresses decide, and an unknown one matches any.
+    [[nodiscard]] bool can_share_with(std::string_view holder_name,
+                                      const WriterSession& writer) const;
+    // Returns the writer that excludes the session, or an empty name.
+    [[nodiscard]] std::string_view find_other_holder(const WriterSession& writer) const;
     // True for the claim that a gateway of release 0.1.0 takes before it opens its named session.
     [[nodiscard]] bool is_inherited_by(std::string_view holder_name,
                                        std::string_view writer_name) const;
     [[nodiscard]] Status check_fences(const Volume& volume, const WriterSession& writer,
                                       bool lifts_fence) const;
-    [[nodiscard]] Status check_holder(const Volume& volume, std::string_view writer_name) const;
+    [[nodiscard]] Status check_holder(const Volume& volume, const WriterSession& writer) const;
     [[nodiscard]] Status check_writer_count(const Volume& volume,
                                             std::string_view writer_name) const;
     void insert_writer(std::string_view writer_name);
     void lift_fence(std::string_view writer_name);
+    // Replaces the administrator's lifted fences by one that covers all its earlier clients except
+    // writer. Does nothing while one of those may be attached.
+    void merge_lifted_fences(const WriterSession& writer);
   };
 
   [[nodiscard]] const Claim& get_claim(VolumeId volume_id) const;
@@ -113,6 +128,9 @@ class WriterClaims {
   void fence_writer(VolumeId volume_id, const std::string& writer_name,
                     ClientId exempt_client_id = 0);
   void take_claim_by_force(VolumeId volume_id, const WriterSession& writer);
+  // See AttachVolume.replaced_writer_names.
+  void replace_gateway(VolumeId volume_id, const std::string& gateway_name,
+                       const WriterSession& successor);
 
   const VolumeCatalog& catalog_;
   const SessionTable& sessions_;

@@ -15,9 +15,9 @@ void WriterSessions::save(proto::AccessState& state) const {
   for (const auto& [client_id, session] : sessions_) *state.add_sessions() = session;
 }
 
-std::string_view WriterSessions::get_writer_name(ClientId client_id) const {
+const proto::AccessState::Session& WriterSessions::get_session(ClientId client_id) const {
   const auto entry = sessions_.find(client_id);
-  return entry == sessions_.end() ? std::string_view() : entry->second.writer_name();
+  return entry == sessions_.end() ? proto::AccessState::Session::default_instance() : entry->second;
 }
 
 Status WriterSessions::check_write(ClientId client_id, uint64_t sequence_number) const {
@@ -37,6 +37,7 @@ void WriterSessions::add_session(ClientId client_id, const proto::OpenSession& r
   if (request.credential_id() == kAdministratorCredentialId) {
     const std::string name = derive_writer_name(request);
     if (name != kAdministratorHostName) session.set_writer_name(name);
+    session.set_peer_address(request.peer_address());
   }
   session.set_can_resume_writes(request.can_resume_writes());
   if (session.ByteSizeLong() == 0) return;

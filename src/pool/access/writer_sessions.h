@@ -19,8 +19,8 @@ class WriterSessions {
   void load(const proto::AccessState& state);
   void save(proto::AccessState& state) const;
 
-  // Returns an empty name if the session writes under the name of its host.
-  [[nodiscard]] std::string_view get_writer_name(ClientId client_id) const;
+  // Returns the default instance if the session has no attribute.
+  [[nodiscard]] const proto::AccessState::Session& get_session(ClientId client_id) const;
   // Fails with kWritesSuspended.
   [[nodiscard]] Status check_write(ClientId client_id, uint64_t sequence_number) const;
 

@@ -73,7 +73,7 @@ TEST_F(WriterIdentityTest, FenceSurvivesRemappingRotationAndTakeover) {
 TEST_F(WriterIdentityTest, ClusterFileHasOneWritingMachine) {
   const auto gateway = connect_from("one:/a.sock", "a");
   EXPECT_TRUE(attach_volume(*gateway));
-  for (const std::string origin : {"two:/a.sock", "two", ""}) {
+  for (const std::string origin : {"two:/a.sock", "two"}) {
     EXPECT_EQ(write_sector(*connect_from(origin)), kReservationConflict) << origin;
   }
   const uint64_t change_count = query_volume().writer_change_count();
@@ -110,7 +110,7 @@ TEST_F(WriterIdentityTest, OnlyItsOwnMachineReplacesAnAbandonedGateway) {
   const auto abandoned = connect_from("one:/a.sock", "a");
   EXPECT_TRUE(attach_volume(*abandoned));
   proto::AccessCommand::AttachVolume conditions;
-  conditions.set_replaced_writer_name(make_writer_name("one:/a.sock"));
+  conditions.add_replaced_writer_names(make_writer_name("one:/a.sock"));
   EXPECT_EQ(attach_with(*connect_from("two:/b.sock"), conditions), kReservationConflict);
   EXPECT_EQ(write_sector(*abandoned), kOk);
   EXPECT_EQ(attach_with(*connect_from("one:/b.sock"), conditions), kOk);

@@ -1,0 +1,137 @@
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "pool/access/writer_claims.h"
+
+namespace pairstore {
+namespace {
+
+class WriterClaimsTableTest : public testing::Test {
+ protected:
+  WriterClaimsTableTest() {
+    catalog_.begin_lifetime(make_lifetime());
+    volume_.set_id(1);
+  }
+
+  static proto::PoolLifetime make_lifetime() {
+    proto::PoolLifetime lifetime;
+    lifetime.set_seed("seed");
+    return lifetime;
+  }
+
+  // A client of release 0.1.0 has an empty origin.
+  WriterSession open_writer(const std::string& origin, std::string_view peer_address = "") {
+    EXPECT_TRUE(sessions_.open_session({}, /*epoch=*/1));
+    return {.name = names_.emplace_back(make_writer_name(origin)),
+            .client_id = sessions_.get_last_client_id(),
+            .first_client_id = sessions_.get_last_client_id(),
+            .peer_address = peer_address};
+  }
+
+  bool attach_and_write(const WriterSession& writer, bool is_forced = false,
+                        std::initializer_list<std::string_view> replaced_names = {}) {
+    proto::AccessCommand::AttachVolume command;
+    command.set_is_forced(is_forced);
+    for (const auto name : replaced_names) command.add_replaced_writer_names(std::string(name));
+    return claims_.attach_writer(volume_, writer, command) && can_write(writer);
+  }
+
+  bool can_write(const WriterSession& writer) const {
+    return claims_.check_write(volume_, writer).has_value();
+  }
+
+  // Also reloads the state, as a takeover does.
+  proto::VolumeAccess save_access() {
+    proto::VolumeAccess access;
+    claims_.save_volume(volume_.id(), /*includes_client_ids=*/true, access);
+    claims_.remove_all_volumes();
+    claims_.load_volume(volume_.id(), access);
+    return access;
+  }
+
+  std::deque<std::string> names_;
+  VolumeCatalog catalog_;
+  SessionTable sessions_;
+  Volume volume_;
+  WriterClaims claims_{catalog_, sessions_};
+};
+
+TEST_F(WriterClaimsTableTest, ClientWithoutOriginWritesOnlyBesideTheGatewaysOfItsAddress) {
+  const WriterSession gateway = open_writer("one:/a.sock", "10.0.0.1");
+  EXPECT_TRUE(attach_and_write(gateway));
+  const uint64_t change_count = save_access().writer_change_count();
+  EXPECT_FALSE(attach_and_write(open_writer("", "10.0.0.2")));
+  EXPECT_TRUE(attach_and_write(open_writer("", "10.0.0.1")));
+  EXPECT_FALSE(attach_and_write(open_writer("", "10.0.0.2")));
+  EXPECT_FALSE(attach_and_write(open_writer("two", "10.0.0.1")));
+  EXPECT_TRUE(can_write(gateway));
+  claims_.remove_session(gateway.client_id, /*keeps_claims=*/false);
+  EXPECT_TRUE(attach_and_write(open_writer("one:/a.sock", "10.0.0.1")));
+  EXPECT_EQ(save_access().writer_change_count(), change_count);
+}
+
+TEST_F(WriterClaimsTableTest, ClientWithoutOriginExcludesOtherAddresses) {
+  const WriterSession program = open_writer("", "10.0.0.1");
+  EXPECT_TRUE(attach_and_write(program));
+  save_access();
+  EXPECT_FALSE(attach_and_write(open_writer("", "10.0.0.2")));
+  EXPECT_FALSE(attach_and_write(open_writer("two:/a.sock", "10.0.0.2")));
+  EXPECT_TRUE(attach_and_write(open_writer("one:/a.sock", "10.0.0.1")));
+  EXPECT_TRUE(can_write(program));
+}
+
+TEST_F(WriterClaimsTableTest, ForceWithoutOriginFencesAnotherAddressUntilItIsLifted) {
+  EXPECT_TRUE(attach_and_write(open_writer("one:/a.sock", "10.0.0.1")));
+  for (const std::string_view address : {"10.0.0.1", "10.0.0.2"}) {
+    const WriterSession forced = open_writer("", address);
+    EXPECT_TRUE(attach_and_write(forced, /*is_forced=*/true));
+    claims_.remove_session(forced.client_id, /*keeps_claims=*/false);
+    EXPECT_EQ(attach_and_write(open_writer("one:/a.sock", "10.0.0.1")), address == "10.0.0.1");
+  }
+}
+
+TEST_F(WriterClaimsTableTest, GatewayThatWasStartingIsNotReplaced) {
+  for (const bool attaches_first : {false, true}) {
+    claims_.remove_all_volumes();
+    const WriterSession temporary = open_writer("one:/a.sock");
+    EXPECT_TRUE(attach_and_write(temporary));
+    claims_.remove_session(temporary.client_id, /*keeps_claims=*/true);
+    const WriterSession other = open_writer("one:/b.sock");
+    const WriterSession gateway = open_writer("one:/a.sock");
+    EXPECT_TRUE(!attaches_first || attach_and_write(gateway));
+    EXPECT_TRUE(attach_and_write(other, /*is_forced=*/false, {gateway.name}));
+    EXPECT_EQ(claims_.has_writer(volume_.id(), gateway.name), attaches_first);
+    EXPECT_TRUE(attach_and_write(gateway));
+  }
+}
+
+TEST_F(WriterClaimsTableTest, FencesOfReplacedGatewaysAreMergedAndStillRefuseThem) {
+  std::vector gateways{open_writer("one:/first.sock")};
+  EXPECT_TRUE(attach_and_write(gateways.back()));
+  for (size_t index = 0; index < kMaxWriterCount + 1; ++index) {
+    const std::string_view replaced_name = gateways.back().name;
+    gateways.push_back(open_writer(fmt::format("one:/{}.sock", index)));
+    ASSERT_TRUE(attach_and_write(gateways.back(), /*is_forced=*/false, {replaced_name}));
+  }
+  EXPECT_LE(save_access().fences_size(), kMaxUnmergedFenceCount);
+  EXPECT_EQ(std::ranges::count_if(gateways, [this](auto& writer) { return can_write(writer); }), 1);
+}
+
+TEST_F(WriterClaimsTableTest, WriterThatStaysAttachedThroughUnsharingIsNoChangeOfWriter) {
+  claims_.set_shared(volume_.id(), true);
+  const WriterSession first = open_writer("one:/a.sock");
+  EXPECT_TRUE(attach_and_write(first));
+  EXPECT_TRUE(attach_and_write(open_writer("two:/a.sock")));
+  claims_.set_shared(volume_.id(), false);
+  claims_.add_writer(volume_.id(), first);
+  EXPECT_EQ(save_access().writer_change_count(), 0);
+
+  claims_.remove_session(first.client_id, /*keeps_claims=*/false);
+  EXPECT_TRUE(claims_.lift_fences(volume_, "administrator@two"));
+  EXPECT_TRUE(attach_and_write(open_writer("two:/a.sock")));
+  EXPECT_EQ(save_access().writer_change_count(), 1);
+}
+
+}  // namespace
+}  // namespace pairstore
