@@ -307,6 +307,17 @@ def test_gateway_replaces_all_killed_gateways_of_its_machine(cluster, cleanup):
     cluster.run("volume", "delete", "data")
 
 
+def test_volume_moves_after_many_killed_gateways(cluster):
+    cluster.create_volume("data")
+    with Gateway(cluster, ["data"]) as permanent, tempfile.TemporaryDirectory() as directory:
+        for index in range(150):
+            socket_path = Path(f"{directory}/{index}".ljust(100, "x"))
+            with Gateway(cluster, ["data"], socket_path=socket_path) as gateway:
+                gateway.process.kill()
+        cluster.run("volume", "move", "data", "--to", "pair0-b-pool0")
+        write_block(permanent, "a")
+
+
 def test_creations_without_a_manager_have_at_most_one_winner(cluster):
     tables = cluster.config_path.read_text().split("\n\n")
     path = cluster.directory / "without-managers.toml"

@@ -15,6 +15,15 @@ constexpr size_t kMaxWritesPerReply = kMaxLogSize / 32;
 constexpr Duration kMaxHoldDuration = std::chrono::seconds(2);
 constexpr Duration kRateLimitDuration = std::chrono::seconds(2);
 
+// They refuse only client IDs of this pool, and would count toward kMaxCommandSize.
+void remove_lifted_fences(MoveItem& item) {
+  if (!item.has_access()) return;
+  auto& fences = *item.mutable_access()->mutable_fences();
+  fences.erase(std::remove_if(fences.begin(), fences.end(),
+                              [](const auto& fence) { return fence.is_lifted(); }),
+               fences.end());
+}
+
 }  // namespace
 
 std::optional<TimePoint> ExportTracker::find_end_of_write_delay(const HostRequest& request) const {
@@ -101,6 +110,7 @@ Result<MoveQueryResult> ExportTracker::answer_query(const proto::MoveQuery& quer
   result.set_log_state(tracked.round.log_state);
   if (query.has_list_items()) {
     result.mutable_items()->Add(tracked.round.items.begin(), tracked.round.items.end());
+    std::ranges::for_each(*result.mutable_items(), remove_lifted_fences);
   }
   if (!query.has_read_write_log() || result.log_state() != MoveQueryResult::VALID) return result;
   tracked.restriction.hold_writes(
