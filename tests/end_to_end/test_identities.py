@@ -151,7 +151,6 @@ def test_foreign_shelf_joins_a_running_pool_only_once_it_is_emptied(stopped, for
     expect_intact_pool(stopped)
 
 
-@only_current_release
 def test_two_foreign_shelves_do_not_replace_the_pool(stopped, foreign_directory):
     paths = insert_files(stopped, foreign_directory, "pair0-shelf[01]/*.disk")
     all_paths = list(stopped.directory.glob("*/*.disk"))

@@ -55,12 +55,22 @@ Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
   while (true) {
     Result<MailboxQuorum> quorum =
         find_mailbox_quorum(pool_, round->states, versions_before_read, pool_uuid_before_read);
-    if (quorum) {
+    const JournalOrigin origin = identify_journal(round->states);
+    if (origin == JournalOrigin::kOtherPool) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "the journal with ID {:016x} belongs to the pool on one shelf, but the "
+                           "other two hold a pool of another installation; restore their own disk "
+                           "files, and restart them",
+                           journal_->get_journal_id());
+    }
+    // The last shelf to reply may be the only one that holds the journal's pool.
+    if (quorum && (origin == JournalOrigin::kSamePool || round->pending_count == 0)) {
       proto::MailboxRecord record = find_newest_record(std::move(quorum->record));
       for (size_t index = 0; index < kShelfCount; ++index) {
         shelves_[index]->set_identity(make_shelf_identity(record, index));
       }
-      if (journal_ != nullptr && journal_->get_pool_uuid().is_nil()) {
+      if (journal_ != nullptr && journal_->get_pool_uuid().is_nil() &&
+          origin == JournalOrigin::kSamePool) {
         journal_->get_pool_uuid() = identify_pool(round->states, Uuid()).pool_uuid;
         journal_->save_header();
       }
@@ -69,6 +79,14 @@ Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
     if (round->pending_count == 0) co_return forward_error(quorum);
     co_await reply_condition_.wait();
   }
+}
+
+// find_mailbox_quorum() checks any journal but one of release 0.1.0.
+JournalOrigin MailboxReader::identify_journal(const ShelfStates& states) const {
+  if (journal_ == nullptr || journal_->has_controller_name() || !get_journal_pool_uuid().is_nil()) {
+    return JournalOrigin::kSamePool;
+  }
+  return find_journal_origin(states, journal_->get_journal_id());
 }
 
 bool MailboxReader::is_owner_silent() const {
@@ -99,8 +117,9 @@ void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfS
   replies_[shelf_index] = std::move(state);
   const PoolIdentity identity = identify_pool(replies_, get_journal_pool_uuid());
   // What one unconfirmed shelf says could come from another installation.
-  const bool is_trusted =
-      identity.is_confirmed && !is_foreign_journal(identity, get_journal_pool_uuid());
+  const bool is_trusted = identity.is_confirmed &&
+                          !is_foreign_journal(identity, get_journal_pool_uuid()) &&
+                          identify_journal(replies_) == JournalOrigin::kSamePool;
   for (size_t index = 0; index < kShelfCount; ++index) {
     if (const Status& status = identity.shelf_statuses[index]; !status) {
       shelves_[index]->record_refusal(status.error());

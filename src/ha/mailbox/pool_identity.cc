@@ -80,6 +80,23 @@ bool is_foreign_journal(const PoolIdentity& identity, const Uuid& journal_pool_u
          identity.record_pool_uuid != journal_pool_uuid;
 }
 
+JournalOrigin find_journal_origin(const ShelfStates& states, uint64_t journal_id) {
+  bool has_majority = false;
+  bool is_listed = false;
+  for (const auto& state : states) {
+    if (!has_record(state)) continue;
+    const bool is_in_majority = find_group(states, *state).shelf_count >= kShelfMajority;
+    has_majority = has_majority || is_in_majority;
+    const proto::MailboxRecord record = decode_mailbox_record(*state);
+    if (record.owner_journal_id() != journal_id && record.partner_journal_id() != journal_id) {
+      continue;
+    }
+    if (is_in_majority) return JournalOrigin::kSamePool;
+    is_listed = true;
+  }
+  return is_listed && has_majority ? JournalOrigin::kOtherPool : JournalOrigin::kUnknown;
+}
+
 proto::ShelfIdentity make_shelf_identity(const proto::MailboxRecord& record, size_t shelf_index) {
   proto::ShelfIdentity identity;
   identity.mutable_membership()->set_pool_uuid(record.pool_uuid());

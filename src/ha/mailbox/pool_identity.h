@@ -29,6 +29,15 @@ PoolIdentity identify_pool(const ShelfStates& states, const Uuid& journal_pool_u
 // True if the shelves are confirmed to hold another pool than the journal.
 bool is_foreign_journal(const PoolIdentity& identity, const Uuid& journal_pool_uuid);
 
+enum class JournalOrigin : uint8_t {
+  kUnknown,
+  kSamePool,
+  kOtherPool,  // Than that of the shelf majority.
+};
+
+// Identifies a journal of release 0.1.0, which has no UUID, by the records that list its random ID.
+JournalOrigin find_journal_origin(const ShelfStates& states, uint64_t journal_id);
+
 // Returns what record says about the disks of a shelf.
 proto::ShelfIdentity make_shelf_identity(const proto::MailboxRecord& record, size_t shelf_index);
 
