@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "ha/spare_space_request.h"
 #include "protocol/disks.pb.h"
 
 namespace pairstore {
@@ -139,6 +140,12 @@ void Ownership::start_serving(ReplySink& reply_sink) {
       .reply_sink = reply_sink,
       .logger = node_.logger,
   });
+  if (!node_.get_settings().shelf.preallocate) {
+    spare_space_timer_.emplace(node_.runtime, node_.get_settings().detection.shelf_timeout, [this] {
+      if (store_->get_checkpoint_obstacle().empty()) return;
+      request_spare_space(node_.replica.state, mailbox_.get_reservation());
+    });
+  }
   // Records from before the disk log may have a single usable copy.
   request_checkpoint();
 }

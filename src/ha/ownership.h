@@ -72,6 +72,7 @@ class Ownership {
   std::unique_ptr<Replicator> replicator_;
   std::unique_ptr<PoolServer> server_;
   std::optional<JournalRepairer> repairer_;
+  std::optional<PeriodicTimer> spare_space_timer_;
 };
 
 }  // namespace pairstore

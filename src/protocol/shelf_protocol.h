@@ -52,6 +52,9 @@ enum class ShelfOpcode : uint16_t {
   kGrowDisks = 12,
   // Only checks the epoch and the session token. It is not a control request.
   kCheckSession = 13,
+  // Removes the pool's spare file if the file system is full. Needs the reservation, and is not a
+  // control request.
+  kReleaseSpareSpace = 14,
 };
 
 // The body of a kShelfRequest frame, followed by the payload.

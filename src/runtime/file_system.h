@@ -70,6 +70,15 @@ class FileSystem {
   // Maps length bytes at offset, creating the file and allocating the range where necessary.
   virtual Result<std::unique_ptr<MappedRegion>> map_file(const std::string& path, uint64_t offset,
                                                          size_t length) = 0;
+
+  // The defaults describe a file system that never fills.
+  [[nodiscard]] virtual uint64_t get_free_bytes(const std::string& /*directory*/) const {
+    return UINT64_MAX;
+  }
+  // Creates path if it is missing, and allocates size_bytes for it. Returns false on failure.
+  virtual bool allocate_file(const std::string& /*path*/, uint64_t /*size_bytes*/) { return false; }
+  // Returns false if path is missing or cannot be removed.
+  virtual bool remove_file(const std::string& /*path*/) { return false; }
 };
 
 }  // namespace pairstore

@@ -3,10 +3,12 @@
 import dataclasses
 import random
 
+import nbd
 import pytest
 
 from harness.cluster import SHELVES
 from harness.disk_files import fill_volume, has_contents
+from harness.gateway import Gateway
 from harness.namespace import Namespace
 from harness.redundancy import wait_for_redundancy
 from harness.releases import build_release
@@ -59,3 +61,27 @@ def test_new_shelves_that_cannot_hold_their_disks_are_refused(cluster):
                     expected_status=1)
     wait_until(lambda: "add space" in cluster.run("status", expected_status=None).stdout,
                "status names the lack of space")
+
+
+def test_sparse_pool_recovers_from_a_full_file_system_after_a_deletion(cluster):
+    cluster.start(pool_size="1G", journal_size="32M")
+    fill_volume(cluster, cluster.create_volume("db", size="8M"), CONTENTS[::-1])
+    cluster.create_volume("images", size="768M")
+    with Gateway(cluster, ["images"]) as gateway:
+        handle = gateway.connect("images")
+        buffer = nbd.Buffer.from_bytearray(bytearray(CONTENTS[:2**20]))
+        for offset in range(0, 768 * 2**20, len(buffer)):
+            handle.aio_pwrite(buffer, offset)
+
+        def is_checkpoint_blocked():
+            while handle.poll(100) > 0:
+                pass
+            return cluster.get_pools("pair0-a")[0]["checkpoint_obstacle"]
+
+        wait_until(is_checkpoint_blocked, "the file systems are full")
+        cluster.run("volume", "delete", "images", "--force")
+    fill_volume(cluster, "db", CONTENTS)
+    fill_volume(cluster, cluster.create_volume("new", size="64M"), CONTENTS * 8)
+    wait_for_redundancy(cluster)
+    cluster.run_dev("kill", SHELVES[1])
+    assert has_contents(cluster, "db", CONTENTS)

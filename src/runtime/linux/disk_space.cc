@@ -42,21 +42,29 @@ SiblingDisks measure_sibling_disks(const std::filesystem::path& path,
 
 }  // namespace
 
+uint64_t measure_free_bytes(const std::string& path) {
+  struct statvfs file_system{};
+  // A file system without a size limit reports no blocks.
+  if (statvfs(path.c_str(), &file_system) != 0 || file_system.f_blocks == 0) return UINT64_MAX;
+  return file_system.f_bavail * file_system.f_frsize;
+}
+
+bool try_allocate_file(const std::string& path, uint64_t size_bytes) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  return file.is_open() && fallocate(file.get(), 0, 0, static_cast<off_t>(size_bytes)) == 0;
+}
+
 Status reserve_disk_space(const LockedFile& file, uint64_t size_bytes) {
   const int descriptor = file.descriptor.get();
   struct stat attributes{};
-  struct statvfs file_system{};
-  if (fstat(descriptor, &attributes) != 0 || fstatvfs(descriptor, &file_system) != 0) {
-    return make_errno_error("get the free space for", file.path);
-  }
+  if (fstat(descriptor, &attributes) != 0) return make_errno_error("get the size of", file.path);
   const uint64_t unallocated_bytes = count_unallocated_bytes(attributes, size_bytes);
   if (unallocated_bytes == 0) return {};
   // The check comes first, because ext4 keeps the blocks that a failed fallocate() has allocated.
   const SiblingDisks siblings = measure_sibling_disks(file.path, attributes);
   const uint64_t required_bytes = unallocated_bytes + siblings.unallocated_bytes;
-  const uint64_t free_bytes = file_system.f_bavail * file_system.f_frsize;
-  // A file system without a size limit reports no blocks.
-  if (file_system.f_blocks != 0 && required_bytes > free_bytes) {
+  const uint64_t free_bytes = measure_free_bytes(file.path);
+  if (required_bytes > free_bytes) {
     if (attributes.st_blocks == 0 && siblings.has_used_sparse_disk) return {};
     return make_error(ErrorCode::kNoSpace,
                       "cannot allocate {}: the disks of its shelf need {} more bytes, but its file "

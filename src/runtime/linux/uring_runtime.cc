@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "runtime/linux/disk_space.h"
 #include "runtime/linux/files.h"
 #include "runtime/linux/socket_listener.h"
 #include "runtime/linux/socket_stream.h"
@@ -115,6 +116,16 @@ class LinuxRuntime final : public UringRuntime {
                                                  size_t length) override {
     return map_file_range(path, offset, length);
   }
+
+  [[nodiscard]] uint64_t get_free_bytes(const std::string& directory) const override {
+    return measure_free_bytes(directory);
+  }
+
+  bool allocate_file(const std::string& path, uint64_t size_bytes) override {
+    return try_allocate_file(path, size_bytes);
+  }
+
+  bool remove_file(const std::string& path) override { return unlink(path.c_str()) == 0; }
 
   uint64_t generate_random() override {
     uint64_t value = 0;

@@ -5,6 +5,7 @@
 #include "protocol/endpoints.h"
 #include "runtime/periodic_timer.h"
 #include "shelf/server/disk_set.h"
+#include "shelf/server/spare_space.h"
 #include "shelf/server/write_throttle.h"
 
 namespace pairstore {
@@ -38,6 +39,7 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
 
   Status start_serving(const PoolLocator& pool, size_t shelf_index) {
     if (auto status = disks_.open_disks(pool, shelf_index); !status) return status;
+    spare_space_.emplace(runtime_, pool, shelf_index).allocate_if_needed();
     auto listener =
         listen_for_connections(runtime_, runtime_, endpoint_,
                                std::bind_front(&ShelfConnections::add_connection, &connections_));
@@ -45,6 +47,7 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
     listener_ = std::move(*listener);
     disk_retry_timer_.emplace(runtime_, pool.get_settings().detection.shelf_timeout, [this] {
       disks_.start_verification();
+      spare_space_->allocate_if_needed();
       is_disk_retry_due_ = true;
       control_condition_.notify_all();
     });
@@ -92,6 +95,9 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
       case ShelfOpcode::kCheckSession:
         send_status(request, disks_.check_session(request));
         return;
+      case ShelfOpcode::kReleaseSpareSpace:
+        send_status(request, release_spare_space(request));
+        return;
       case ShelfOpcode::kCheckReservation: {
         const Status status = disks_.check_session(request);
         send_status(request, status ? disks_.record_heartbeat() : status);
@@ -120,6 +126,14 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
     }
     send_status(request, make_error(ErrorCode::kInvalidArgument, "opcode {} is unknown",
                                     std::to_underlying(request.opcode)));
+  }
+
+  Status release_spare_space(const ShelfRequest& request) {
+    Status status = disks_.check_session(request);
+    if (status && spare_space_->release_if_full()) {
+      logger_.log_warning("the file system is full; removed the spare file to complete a deletion");
+    }
+    return status;
   }
 
   void admit_io(const ReceivedShelfRequest& request, ByteSpan payload) {
@@ -238,6 +252,7 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
   Logger logger_;
   ShelfStatistics statistics_;
   DiskSet disks_;
+  std::optional<SpareSpace> spare_space_;
   ShelfConnections connections_;
   WriteThrottle throttle_;
   std::deque<QueuedShelfRequest> control_queue_;  // Bounded by the connections' limits.
