@@ -18,7 +18,7 @@ At its longest delay, a silent owner paused the hosts for 9.1 s (one trial, defa
 ## Changes of journal.sync
 
 The random seeds kept one setting for both controllers throughout, so only a few scenarios reached the code that
-completes the log. A fault now restarts one controller with the opposite setting. 1,500 seeds with it found nothing.
+completes the log. A fault now restarts one controller with the opposite setting. 3,500 seeds with it found nothing.
 
 ## Readiness
 

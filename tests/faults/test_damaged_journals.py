@@ -5,9 +5,9 @@ from typing import Callable
 
 import pytest
 
-from faults.isolated_pair import OWNER, PARTNER, IsolatedPair
+from faults.isolated_pair import OPERATOR, OWNER, PARTNER, IsolatedPair
 from faults.recorded_load import RecordedLoad
-from harness.cluster import CONTROLLERS
+from harness.cluster import CONTROLLERS, SHELVES
 
 DamageJournal = Callable[[str], None]
 
@@ -72,4 +72,18 @@ def test_disk_log_replaces_both_journals(
     for controller in CONTROLLERS:
         damage_journal(controller)
     pair.start_nodes(*CONTROLLERS)
+    load.verify(is_service_promised=False)
+
+
+@pytest.mark.without_journal_sync
+def test_owner_accepts_no_loss_while_it_reaches_the_intact_journal(
+        pair: IsolatedPair, load: RecordedLoad) -> None:
+    pair.kill_both_controllers()
+    pair.get_journal_path(OWNER).unlink()
+    # The partner can neither take the pool nor answer the command, but the pair link works.
+    pair.network.partition([PARTNER], [OPERATOR, *SHELVES])
+    pair.start_nodes(*CONTROLLERS)
+    result = pair.cluster.run("takeover", OWNER, "--accept-data-loss", expected_status=1)
+    assert "rolled back" not in result.stdout + result.stderr
+    pair.restore_redundancy()
     load.verify(is_service_promised=False)
