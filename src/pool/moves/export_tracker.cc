@@ -81,14 +81,6 @@ void ExportTracker::record_command(const proto::Command& command, ClientId clien
     end_round(get_tracked_export(move.move_id()));
     tracked_exports_.erase(move.move_id());
   }
-  if (!command.has_restore_snapshot()) return;
-  // A restore changes a volume's contents, but neither its catalog entry nor the log.
-  const auto is_restored = [&command](const MoveItem& item) {
-    return absl::c_linear_search(command.restore_snapshot().volume_names(), item.name());
-  };
-  for (auto& [move_id, tracked] : tracked_exports_) {
-    if (absl::c_any_of(tracked.round.items, is_restored)) end_round(tracked);
-  }
 }
 
 bool ExportTracker::is_from_mover(const HostRequest& request) const {
