@@ -45,16 +45,16 @@ def roll_back_pair(cluster: Cluster, pair: str, *further_victims: str) -> None:
 def start_move_and_wait_for_commit(cluster: Cluster, slow_pair: str) -> None:
     """Return once the destination serves the volume. slow_pair cannot checkpoint that."""
     cluster.run("volume", "move", "data", "--to", "pair1-a", "--max-bandwidth", "400K", "--no-wait")
-    wait_until(lambda: list_moves(cluster)[0]["copied_bytes"], "the move copies")
+    wait_until(lambda: int(list_moves(cluster)[0]["copied_bytes"]), "the move copies")
     limit_checkpoints(cluster, "pair0", "1")
-    wait_until(lambda: list_moves(cluster)[0]["prepared"], "the move waits for a checkpoint")
+    wait_until(lambda: bool(list_moves(cluster)[0]["prepared"]), "the move is prepared")
     cluster.run_dev("pause", "manager")
     limit_checkpoints(cluster, "pair0", "0")
     for controller in ("pair0-a", "pair1-a"):
         cluster.wait_for_pools(controller, state="online", journal_used_bytes=0)
     limit_checkpoints(cluster, slow_pair, "1")
     cluster.run_dev("resume", "manager")
-    wait_until(lambda: cluster.run_json("volume", "show", "data")["pool"] == "pair1-a-pool0")
+    wait_until(lambda: str(cluster.run_json("volume", "show", "data")["pool"]) == "pair1-a-pool0")
     assert [move["state"] for move in list_moves(cluster)] == ["committed"]
 
 
