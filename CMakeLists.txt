@@ -24,6 +24,8 @@ add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 # In a unity build both compilers take source files for headers: clang reports no unused constant,
 # and g++ reports members whose type is in an anonymous namespace.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wunused-const-variable=1;-Wno-subobject-linkage>")
+# g++ 12 reports overlapping copies in correct uses of std::string (GCC bug 105329).
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 if(PAIRSTORE_TEST_HOOKS)
   add_compile_definitions(PAIRSTORE_TEST_HOOKS)
 endif()
