@@ -11,6 +11,7 @@ Status execute_disk_request(const Coordinator& coordinator, const proto::AdminRe
   const Result<DiskManager*> disks = coordinator.get_disk_manager();
   if (!disks) return forward_error(disks);
   if (request.has_list_losses()) return {};
+  if (request.has_discard_losses()) return coordinator.get_store().discard_unreadable_data();
   if (request.has_start_scrub()) {
     (*disks)->start_scrub();
     return {};
@@ -136,6 +137,7 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
       status = co_await coordinator_.test_alert();
       break;
     case proto::AdminRequest::kListLosses:
+    case proto::AdminRequest::kDiscardLosses:
     case proto::AdminRequest::kFailDisk:
     case proto::AdminRequest::kStartScrub:
       status = execute_disk_request(coordinator_, request);

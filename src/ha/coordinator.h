@@ -44,6 +44,8 @@ class Coordinator {
   Task<Status> test_alert();
   // The result is valid until control returns to the event loop.
   [[nodiscard]] Result<DiskManager*> get_disk_manager() const;
+  // Requires that get_disk_manager() succeeds.
+  [[nodiscard]] Store& get_store() const { return ownership_->get_store(); }
   // Returns null unless this controller serves the pool.
   [[nodiscard]] std::shared_ptr<const LossReport> get_loss_report() const {
     return is_serving() ? ownership_->get_store().get_loss_report() : nullptr;

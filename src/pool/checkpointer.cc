@@ -79,7 +79,7 @@ Task<> Checkpointer::checkpoint_oldest_generation() {
   record_probe("checkpoint.started");
   Result<std::string> root = co_await write_generation(generation, /*is_retry=*/false);
   while (!root) {
-    // The store retries after any error but a block that does not match its checksum.
+    // The store retries after any error that a new batch would not correct.
     PAIRSTORE_CHECK(root.error().code == ErrorCode::kStaleRequest);
     record_probe("checkpoint.meets_journal_damage");
     root = co_await write_generation(generation, /*is_retry=*/true);

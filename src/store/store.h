@@ -157,7 +157,8 @@ class Store {
   // Makes batch durable and returns the new root, which the caller commits to the mailbox. Until
   // confirm_checkpoint(), the next owner may open either root, and after the previous root it
   // writes the same batch again. batch stays valid until the task ends. One runs at a time.
-  // It retries until it succeeds, unless a BlockWrite::checksum does not match: kStaleRequest.
+  // It retries until it succeeds, or returns kStaleRequest to have the batch built again: a
+  // BlockWrite::checksum does not match, or too many writes have inherited_sectors.
   virtual Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) = 0;
 
   // The root last returned is committed: reads switch to it, and space that only the previous root
@@ -182,6 +183,10 @@ class Store {
   // Returns the unreadable sectors of the last confirmed checkpoint that a read, a checkpoint or a
   // scrub has found. A background task keeps the report current. Never null.
   [[nodiscard]] virtual std::shared_ptr<const LossReport> get_loss_report() const = 0;
+
+  // Lets the failing checkpoint succeed by giving up unreadable blocks, which then fail to read
+  // even if their disks return. Refused unless checkpoints fail while enough disks are available.
+  virtual Status discard_unreadable_data() = 0;
 
   virtual DiskManager& get_disk_manager() = 0;
 };

@@ -1,137 +1,27 @@
 """Damage beyond parity: what stays readable, what is listed, and what returns with the disks."""
 
 import random
-import struct
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
-import nbd
 import pytest
 
-from harness.cluster import SHELVES
+from harness.cluster import CONTROLLERS, WATCHDOGS
+from harness.damaged_pool import (
+    BLOCK_SIZE, CONTENTS, LOST_OFFSET, MIB, SECTOR_SIZE, SETTINGS, VOLUME, DamagedPool
+)
 from harness.waiting import wait_until
 
-MIB = 1024 * 1024
-BLOCK_SIZE = 4096
-SECTOR_SIZE = 512
-VOLUME = "records"
-CONTENTS = random.Random(1).randbytes(16 * MIB)
-LOST_OFFSET = 5 * BLOCK_SIZE
+DATA_KIND = 1
+BLOB_KIND = 2
 MAP_PAGE_KINDS = {"location": 3, "ownership": 4}
 
-pytestmark = pytest.mark.cluster_settings(
-    {"store.read_cache_size": "0", "store.map_cache_size": "1", "checkpoint.interval": "200ms"}
-)
-
-
-class DamagedPool:
-    """The pool of pair0-a, with CONTENTS in one volume, whose rows can be damaged and restored."""
-
-    def __init__(self, cluster, start_gateway):
-        self.cluster = cluster
-        self.name = self.get_status()["name"]
-        self.handle = start_gateway(cluster.create_volume(VOLUME)).connect(VOLUME)
-        self.expected = bytearray(len(CONTENTS))
-        self.saved_cells = {}
-        self.paths = [
-            cluster.directory / shelf / f"{self.name}-data{slot}.disk"
-            for shelf in SHELVES
-            for slot in range(2)
-        ]
-        for offset in range(0, len(CONTENTS), MIB):
-            self.write(offset, bytes(memoryview(CONTENTS)[offset:][:MIB]))
-        self.wait_for_checkpoint()
-
-    def get_status(self):
-        return self.cluster.get_pools("pair0-a")[0]
-
-    def write(self, offset, data):
-        self.handle.pwrite(data, offset)
-        end = offset + len(data)
-        self.expected[offset:end] = data
-
-    def wait_for_checkpoint(self):
-        wait_until(lambda: self.get_status()["journal_used_bytes"] < SECTOR_SIZE, "a checkpoint")
-
-    def is_readable(self, offset, length):
-        try:
-            actual = self.handle.pread(length, offset)
-        except nbd.Error as error:
-            assert error.errno == "EIO"
-            return False
-        is_equal = actual == memoryview(self.expected)[offset:][:length]
-        assert is_equal
-        return True
-
-    def list_unreadable_blocks(self):
-        return [
-            offset
-            for start in range(0, len(CONTENTS), MIB)
-            if not self.is_readable(start, MIB)
-            for offset in range(start, start + MIB, BLOCK_SIZE)
-            if not self.is_readable(offset, BLOCK_SIZE)
-        ]
-
-    def list_losses(self, volume=VOLUME):
-        losses = self.cluster.run_json("loss", "list")["losses"]
-        return [(loss["offset"], loss["length"]) for loss in losses if loss["volume"] == volume]
-
-    def list_reported_blocks(self):
-        return [
-            offset
-            for start, length in self.list_losses()
-            for offset in range(start - start % BLOCK_SIZE, start + length, BLOCK_SIZE)
-        ]
-
-    def find_rows(self, kind, is_selected):
-        """Return the disk offsets of the blocks whose stripe header entries are selected."""
-        offsets = set()
-        for path in self.paths:
-            with path.open("rb") as file:
-                image = file.read(64 * MIB)
-            for start in range(0, len(image), BLOCK_SIZE):
-                if not image.startswith(b"STRP", start + 4):
-                    continue
-                for index in range(struct.unpack_from("<I", image, start + 28)[0]):
-                    tag = struct.unpack_from("<4I", image, start + 36 + 20 * index)
-                    if tag[0] == kind and is_selected(tag):
-                        offsets.add(start + (index + 1) // 4 * BLOCK_SIZE)
-        assert offsets
-        return offsets
-
-    def damage_rows(self, offsets):
-        for path in self.paths:
-            with path.open("r+b") as file:
-                for offset in offsets:
-                    file.seek(offset)
-                    garbage = random.Random(f"{path}{offset}").randbytes(BLOCK_SIZE)
-                    self.saved_cells[path, offset] = (file.read(BLOCK_SIZE), garbage)
-                    file.seek(offset)
-                    file.write(garbage)
-
-    def damage_lost_block(self):
-        self.damage_rows(self.find_rows(1, lambda tag: tag[2:] == (0, LOST_OFFSET // BLOCK_SIZE)))
-
-    def restore_rows(self):
-        for (path, offset), (original, garbage) in self.saved_cells.items():
-            with path.open("r+b") as file:
-                file.seek(offset)
-                if file.read(BLOCK_SIZE) == garbage:
-                    file.seek(offset)
-                    file.write(original)
-
-    def take_over(self):
-        self.cluster.wait_for_pools(mirror_state="in_sync")
-        self.cluster.run_dev("kill", "pair0-a")
-        self.cluster.wait_for_pools(state="online", current_owner="pair0-b")
-
-    def expect_no_loss(self):
-        assert self.list_unreadable_blocks() == []
-        wait_until(lambda: not self.list_losses(), "the list of losses is empty")
-        assert self.get_status()["lost_bytes"] == 0
+pytestmark = pytest.mark.cluster_settings(SETTINGS)
 
 
 @pytest.fixture
 def pool(cluster, start_gateway):
-    return DamagedPool(cluster, start_gateway)
+    return DamagedPool(cluster, start_gateway(cluster.create_volume(VOLUME)).connect(VOLUME))
 
 
 def test_sector_written_into_an_unreadable_block_survives_with_the_others(cluster, pool):
@@ -185,4 +75,58 @@ def test_unreadable_map_pages_block_no_write(cluster, pool, tree):
     assert unreadable_blocks
     wait_until(lambda: unreadable_blocks <= set(pool.list_reported_blocks()), "they are listed")
     pool.restore_rows()
+    pool.expect_no_loss()
+
+
+def test_pool_opens_when_its_manifest_returns(cluster, pool):
+    cluster.run_dev("kill", *WATCHDOGS, *CONTROLLERS)
+    pool.damage_rows(pool.find_rows(BLOB_KIND, lambda tag: True))
+    cluster.run_dev("start", *WATCHDOGS, *CONTROLLERS, expected_status=None)
+    wait_until(lambda: "damaged" in cluster.run("status", expected_status=None).stdout,
+               "status names the damage")
+    assert pool.get_status()["state"] == "offline"
+    pool.restore_rows()
+    cluster.wait_for_pools(state="online")
+    pool.expect_no_loss()
+
+
+def test_discard_unblocks_a_pool_whose_lost_blocks_fill_its_segments(unstarted_cluster,
+                                                                     start_gateway):
+    # The map is cached, so that only data is lost.
+    cluster = unstarted_cluster.start(pool_size="24M", journal_size="8M",
+                                      settings={**SETTINGS, "store.map_cache_size": "0"})
+    pool = DamagedPool(cluster, start_gateway(cluster.create_volume(VOLUME)).connect(VOLUME))
+    refusal = cluster.run("loss", "discard", pool.name, "--yes", expected_status=1)
+    assert "do not fail" in refusal.stderr
+    generator = random.Random(4)
+    is_blocked = threading.Event()
+
+    def write_and_damage():
+        # Each round leaves one lost block in each new segment, and overwrites most of the others.
+        for round_index in range(1, 16):
+            if is_blocked.is_set():
+                break
+            pool.damage_rows(pool.find_rows(DATA_KIND, lambda tag: tag[3] % 16 == round_index - 1))
+            for offset in range(0, len(CONTENTS), 16 * BLOCK_SIZE):
+                pool.write(offset + round_index * BLOCK_SIZE,
+                           generator.randbytes((16 - round_index) * BLOCK_SIZE))
+
+    def discard_until_written():
+        cluster.run("loss", "discard", pool.name, "--yes", expected_status=None)
+        return writes.done()
+
+    with ThreadPoolExecutor() as executor:
+        writes = executor.submit(write_and_damage)
+        try:
+            wait_until(lambda: "Checkpoints fail" in cluster.run("status").stdout, "writes wait")
+            assert "--yes" in cluster.run("loss", "discard", pool.name, expected_status=1).stderr
+        finally:
+            is_blocked.set()
+            wait_until(discard_until_written, "the writes complete", interval=1)
+        writes.result()
+
+    wait_until(lambda: "destroyed" in cluster.run("loss", "list").stdout, "discarded blocks")
+    assert pool.list_unreadable_blocks()
+    for offset in range(0, len(CONTENTS), MIB):
+        pool.write(offset, generator.randbytes(MIB))
     pool.expect_no_loss()

@@ -14,6 +14,7 @@ namespace {
 struct LossArguments {
   std::string pool_name;  // Empty for all pools.
   bool is_json = false;
+  bool is_confirmed = false;
 };
 
 void append_losses(const std::string& pool_name, const proto::LossList& list, Json& losses) {
@@ -76,16 +77,40 @@ Task<Status> run_loss_list(std::shared_ptr<LossArguments> arguments, Runtime& ru
   co_return combine_errors(errors);
 }
 
+Task<Status> run_loss_discard(std::shared_ptr<LossArguments> arguments, Runtime& runtime,
+                              const ClusterConfig& config) {
+  const Result<PoolLocator> pool = find_pool(config, arguments->pool_name);
+  if (!pool) co_return forward_error(pool);
+  if (!arguments->is_confirmed) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "unreadable blocks of {} would stay lost even if their disks return; "
+                         "repeat with --yes to confirm",
+                         arguments->pool_name);
+  }
+  const Status status = co_await discard_losses(runtime, *pool);
+  if (status) {
+    fmt::print("Discarding unreadable blocks of {}; `pairstore loss list` shows them\n",
+               arguments->pool_name);
+  }
+  co_return status;
+}
+
 }  // namespace
 
 void add_loss_commands(Command& root) {
   const auto arguments = std::make_shared<LossArguments>();
-  Command loss = root.add_subcommand("loss", "Show the data that cannot be read");
+  Command loss = root.add_subcommand("loss", "List or discard the data that cannot be read");
   Command list = loss.add_subcommand("list", "List the unreadable ranges by volume and offset");
   list.add_option("POOL", arguments->pool_name,
                   "A name from `pairstore status`; default: all pools");
   list.add_json_flag(arguments->is_json);
   list.set_cluster_task(std::bind_front(run_loss_list, arguments));
+
+  Command discard =
+      loss.add_subcommand("discard", "Give up the unreadable blocks that make checkpoints fail");
+  discard.add_option("POOL", arguments->pool_name, "A name from `pairstore status`").set_required();
+  discard.add_flag("--yes", arguments->is_confirmed, "Confirm that those blocks never return");
+  discard.set_cluster_task(std::bind_front(run_loss_discard, arguments));
 }
 
 }  // namespace pairstore

@@ -164,6 +164,12 @@ Task<Result<proto::LossList>> fetch_losses(Runtime& runtime, PoolLocator pool) {
   co_return reply->losses();
 }
 
+Task<Status> discard_losses(Runtime& runtime, PoolLocator pool) {
+  proto::AdminRequest request;
+  request.mutable_discard_losses();
+  return send_to_owner(runtime, pool, request);
+}
+
 Task<Status> replace_disk(Runtime& runtime, DiskLocator disk) {
   const Result<proto::DataDiskStatus> status = co_await fetch_disk_status(runtime, disk);
   if (!status) co_return forward_error(status);

@@ -19,6 +19,7 @@ Result<proto::RedundancyStatus> get_redundancy_status(const PoolView& view);
 Task<Status> fail_disk(Runtime& runtime, DiskLocator disk);
 Task<Status> start_scrub(Runtime& runtime, PoolLocator pool);
 Task<Result<proto::LossList>> fetch_losses(Runtime& runtime, PoolLocator pool);
+Task<Status> discard_losses(Runtime& runtime, PoolLocator pool);
 
 // Has the shelf install a disk in a slot that is out of service, and waits until the owner has
 // accepted it. The rebuild continues afterwards.

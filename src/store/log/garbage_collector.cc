@@ -9,6 +9,11 @@ constexpr size_t kMaxConcurrentMoves = 16;
 constexpr uint64_t kMaxRelocatedBlocks = 4096;
 // What a move counts against the limits besides its live blocks.
 constexpr uint64_t kMoveCostBlocks = 4;
+constexpr uint64_t kMaxMappedBlockCount = 4'000'000;
+constexpr size_t kEntriesPerLocationScan = 1024;
+constexpr Duration kLocationScanCost(30);  // For each entry.
+
+BlockAddress get_block_address(const TaggedBlock& block) { return block.pointer.address; }
 
 // Returns the share of a new segment's capacity that the first `offset` blocks of a victim are.
 uint64_t scale_to_new_segment(const SegmentLog& log, const SegmentUsage& usage, uint64_t offset) {
@@ -26,6 +31,46 @@ uint64_t estimate_free_blocks(const SegmentLog& log) {
         log, usage, usage.live_blocks == 0 ? usage.end_offset : usage.collected_offset);
   }
   return block_count;
+}
+
+Task<> load_mapped_blocks(PageStore& pages, const BlockMapState& map,
+                          SegmentExceptions& exceptions) {
+  std::vector<std::pair<uint32_t, SegmentId>> candidates;
+  for (const SegmentId segment_id : exceptions.discarded_ids) {
+    if (exceptions.mapped_blocks.contains(segment_id)) continue;
+    candidates.emplace_back(pages.get_log().get_segments().at(segment_id).live_blocks, segment_id);
+  }
+  std::ranges::sort(candidates);
+  uint64_t block_count = 0;
+  for (const auto& [segment_id, blocks] : exceptions.mapped_blocks) block_count += blocks.size();
+  // Each call scans the whole location tree, so it must be worthwhile.
+  if (candidates.empty() || block_count > kMaxMappedBlockCount / 2) co_return;
+  decltype(exceptions.mapped_blocks) found;
+  for (const auto& [live_blocks, segment_id] : candidates) {
+    if (block_count >= kMaxMappedBlockCount) break;
+    block_count += live_blocks;
+    found.try_emplace(segment_id);
+  }
+
+  const BufferedTree locations(pages, kLocationTree, map.location_tree);
+  for (KeyRange keys; keys.begin < keys.end;) {
+    const BufferedTree::PartialScan scanned =
+        co_await locations.scan_readable(keys, kEntriesPerLocationScan);
+    keys.begin = scanned.entries.size() < kEntriesPerLocationScan
+                     ? keys.end
+                     : scanned.entries.back().key.get_group_end();
+    for (const TreeEntry& entry : scanned.entries) {
+      const auto segment = found.find(get_segment_id(entry.value));
+      if (segment == found.end()) continue;
+      segment->second.push_back({entry.get_pointer(), make_block_tag(BlockKind::kData, entry.key)});
+    }
+    co_await pages.get_slicer().reserve_time(kLocationScanCost * scanned.entries.size());
+  }
+  for (auto& segment : found) {
+    co_await pages.get_slicer().reserve_time(kLocationScanCost * segment.second.size());
+    std::ranges::sort(segment.second, {}, get_block_address);
+  }
+  exceptions.mapped_blocks.merge(found);
 }
 
 Task<Status> GarbageCollector::collect_garbage() {
@@ -111,15 +156,27 @@ Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) 
 Task<Result<BlockMapWriter::Relocation>> GarbageCollector::move_stripes(SegmentId segment_id,
                                                                         uint32_t offset,
                                                                         uint32_t end_offset) {
+  const bool may_destroy = exceptions_.discarded_ids.contains(segment_id);
   std::vector<TaggedBlock> blocks;
   while (offset < end_offset) {
     const Result<StripeSummary> summary =
         co_await log_.get_array().read_stripe_summary(segment_id, offset);
-    if (!summary) co_return BlockMapWriter::Relocation{.read_status = forward_error(summary)};
+    if (!summary) {
+      const auto mapped = exceptions_.mapped_blocks.find(segment_id);
+      if (mapped == exceptions_.mapped_blocks.end()) {
+        co_return BlockMapWriter::Relocation{.read_status = forward_error(summary)};
+      }
+      const auto find_block = [&](uint32_t block_offset) {
+        return std::ranges::lower_bound(
+            mapped->second, make_block_address(segment_id, block_offset), {}, get_block_address);
+      };
+      blocks.insert(blocks.end(), find_block(offset), find_block(end_offset));
+      break;
+    }
     blocks.insert(blocks.end(), summary->blocks.begin(), summary->blocks.end());
     offset = summary->next_offset;
   }
-  co_return co_await writer_.relocate_blocks(std::move(blocks));
+  co_return co_await writer_.relocate_blocks(std::move(blocks), may_destroy);
 }
 
 Task<> GarbageCollector::finish_oldest_move() {

@@ -15,6 +15,18 @@ struct SegmentExceptions {
   absl::btree_set<SegmentId> blocked_ids;
   // They have rows with more damaged columns than parity, so what is readable should leave them.
   absl::btree_set<SegmentId> damaged_ids;
+  // Data segments whose unreadable blocks an operator has given up.
+  absl::btree_set<SegmentId> discarded_ids;
+  // For some of discarded_ids, the blocks that the map refers to, by address. They stand in for
+  // unreadable stripe headers.
+  absl::btree_map<SegmentId, std::vector<TaggedBlock>> mapped_blocks;
+
+  void remove_segment(SegmentId segment_id) {
+    blocked_ids.erase(segment_id);
+    damaged_ids.erase(segment_id);
+    discarded_ids.erase(segment_id);
+    mapped_blocks.erase(segment_id);
+  }
 
   [[nodiscard]] bool needs_relocation(const SegmentArray& array, SegmentId segment_id) const {
     return !blocked_ids.contains(segment_id) &&
@@ -22,6 +34,11 @@ struct SegmentExceptions {
             array.get_segment_state(segment_id).needs_relocation);
   }
 };
+
+// Adds mapped_blocks for the emptiest discarded segments that lack them, up to a limit on memory.
+// Runs between transactions. map is the confirmed one.
+Task<> load_mapped_blocks(PageStore& pages, const BlockMapState& map,
+                          SegmentExceptions& exceptions);
 
 // One transaction's garbage collection. It works stripe by stripe and counts a partly collected
 // segment as partly free, so its work is proportional to the writes, whatever the segment size.

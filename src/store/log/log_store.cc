@@ -98,11 +98,12 @@ Task<ExclusiveBlockCounts> LogStore::count_exclusive_blocks(uint64_t position) {
 Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batch) {
   PAIRSTORE_CHECK(!unconfirmed_);
   array_->set_priority(batch.priority);
-  // Reattaching an interior page rewrites all pages below it, so it gets a second chance first.
-  for (max_detached_level_ = 0;; max_detached_level_ = UINT32_MAX) {
+  while (true) {
     Result<std::string> root = co_await try_write_checkpoint(batch);
     if (root) {
       checkpoint_failures_.reset();
+      max_detached_level_ = 0;
+      is_discarding_ = false;
       co_return root;
     }
     if (root.error().code == ErrorCode::kStaleRequest) co_return root;
@@ -114,6 +115,44 @@ Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batc
         root.error().message);
     co_await sleep_for(environment_.runtime, kBlockedRetryDelay);
     segment_exceptions_.blocked_ids.clear();
+    // Reattaching an interior page rewrites all pages below it, so it got a second chance first.
+    max_detached_level_ = UINT32_MAX;
+    // The caller reads the bases of its partial writes again, in case their disks have returned.
+    if (root.error().code == ErrorCode::kLimitExceeded) {
+      co_return make_error(ErrorCode::kStaleRequest, "{}", root.error().message);
+    }
+  }
+}
+
+Status LogStore::discard_unreadable_data() {
+  if (!array_->has_write_quorum()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "too few data disks are available; see 'pairstore disk list'");
+  }
+  if (get_checkpoint_obstacle().empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "checkpoints of {} do not fail; overwrite, trim or delete the lost data",
+                      environment_.pool.get_pool().name);
+  }
+  environment_.logger.make_event_logger("loss").log_warning(
+      "an operator has given up the unreadable data that keeps checkpoints from succeeding");
+  is_discarding_ = true;
+  return {};
+}
+
+Task<> LogStore::prepare_discarded_segments() {
+  for (const SegmentId segment_id : segment_exceptions_.damaged_ids) {
+    const auto segment = log_.get_segments().find(segment_id);
+    if (!is_discarding_ || segment == log_.get_segments().end() || !segment->second.holds_data()) {
+      continue;
+    }
+    log_.close_segment(segment_id);
+    segment_exceptions_.discarded_ids.insert(segment_id);
+  }
+  if (segment_exceptions_.discarded_ids.empty()) co_return;
+  co_await load_mapped_blocks(pages_, confirmed_->map, segment_exceptions_);
+  for (const auto& [segment_id, blocks] : segment_exceptions_.mapped_blocks) {
+    segment_exceptions_.blocked_ids.erase(segment_id);
   }
 }
 
@@ -167,6 +206,7 @@ SpaceDemand LogStore::get_space_demand(const CheckpointBatch& batch) const {
 
 Task<> LogStore::wait_until_writable() {
   while (release_task_.is_running()) co_await release_condition_.wait();
+  co_await prepare_discarded_segments();
   co_await array_->begin_checkpoint();
 }
 
@@ -174,9 +214,17 @@ Task<Result<uint64_t>> LogStore::reclaim_space(SpaceDemand demand) {
   record_probe("store.reclaim_transaction");
   const Result<Bytes> metadata = co_await read_metadata();
   const CheckpointBatch empty_batch{.metadata = metadata ? ByteSpan(*metadata) : ByteSpan()};
+  const size_t blocked_count = segment_exceptions_.blocked_ids.size();
   Transaction transaction{.is_reclaim = true, .keeps_metadata = !metadata};
   Result<std::string> root = co_await run_transaction(empty_batch, plan_reclaim_space(log_, demand),
                                                       std::move(transaction));
+  if (!root && root.error().code == ErrorCode::kNoSpace) {
+    if (segment_exceptions_.blocked_ids.size() > blocked_count) {
+      root.error().code = ErrorCode::kUnavailable;  // The next attempt has other victims.
+    } else if (blocked_count > 0) {
+      co_return 0;  // The batch may fit nevertheless.
+    }
+  }
   if (!root) co_return forward_error(root);
   co_await environment_.commit_root(std::move(*root));
   commit_transaction();
@@ -222,7 +270,8 @@ Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& ba
        .reclaim_budget = kFreedBlocksPerBatchBlock * get_max_batch_blocks(),
        .max_detached_level = max_detached_level_,
        .unreadable_pages = unreadable_pages_,
-       .on_unreadable_block = std::bind_front(&LossMonitor::add_transaction_suspect, &monitor_)});
+       .on_unreadable_block = std::bind_front(&LossMonitor::add_transaction_suspect, &monitor_),
+       .may_destroy_partial_blocks = is_discarding_});
   GarbageCollector collector(log_, writer, plan, segment_exceptions_, environment_.logger);
   Status status = co_await writer.detach_unreadable_pages();
   if (status && !transaction_.is_reclaim) status = co_await merge_readable_data(writer);
@@ -248,6 +297,7 @@ Task<Status> LogStore::merge_readable_data(BlockMapWriter& writer) {
 
 Task<Result<Checkpoint>> LogStore::append_checkpoint(const CheckpointBatch& batch,
                                                      const SpacePlan& plan) {
+  const size_t ignored_blocked_count = is_discarding_ ? segment_exceptions_.blocked_ids.size() : 0;
   if (!transaction_.keeps_metadata) free_blob(log_, confirmed_->metadata);
   free_blob(log_, confirmed_->manifest);
   Result<BlockMapState> map = co_await update_block_map(batch, plan);
@@ -265,7 +315,11 @@ Task<Result<Checkpoint>> LogStore::append_checkpoint(const CheckpointBatch& batc
   checkpoint.manifest = std::move(*manifest);
 
   const size_t free_count = log_.get_free_segment_count_after_commit();
-  if (free_count < plan.min_free_segments) {
+  // A reclaim transaction may use the last segments, because its victims become free later. Victims
+  // with unreadable blocks do not, and would leave no space to collect them once that is possible.
+  const bool may_use_reserve =
+      transaction_.is_reclaim && segment_exceptions_.blocked_ids.size() <= ignored_blocked_count;
+  if (free_count < plan.min_free_segments && !may_use_reserve) {
     co_return make_error(ErrorCode::kNoSpace, "{} segments would be free, below the minimum of {}",
                          free_count, plan.min_free_segments);
   }
@@ -304,8 +358,7 @@ Task<> LogStore::release_checkpoint(std::weak_ptr<const Checkpoint> previous,
   co_await pages_.finish_transaction();
   for (const SegmentId segment_id : removed_segment_ids) {
     array_->delete_segment(segment_id);
-    segment_exceptions_.blocked_ids.erase(segment_id);
-    segment_exceptions_.damaged_ids.erase(segment_id);
+    segment_exceptions_.remove_segment(segment_id);
   }
   release_condition_.notify_all();
 }

@@ -23,6 +23,7 @@ class LogStore final : public Store {
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
   void confirm_checkpoint() override;
   void handle_disk_state_change() override;
+  Status discard_unreadable_data() override;
 
   // Empties the caches. The task frees their memory in slices, and may outlive the store.
   // Destroying a store with full caches would block the event loop for up to 0.6 s per GiB.
@@ -64,6 +65,7 @@ class LogStore final : public Store {
   Task<Result<std::string>> try_write_checkpoint(const CheckpointBatch& batch);
   // Waits for the release of the previous checkpoint, and for enough disks.
   Task<> wait_until_writable();
+  Task<> prepare_discarded_segments();
   // Commits a transaction that only collects garbage. Returns estimate_free_blocks().
   Task<Result<uint64_t>> reclaim_space(SpaceDemand demand);
   // Sets unconfirmed_ and returns its root, or rolls back. A failed disk write is kUnavailable.
@@ -98,6 +100,7 @@ class LogStore final : public Store {
   UnreadableMapPages unreadable_pages_;
   uint32_t max_detached_level_ = 0;
   bool should_merge_data_ = false;
+  bool is_discarding_ = false;  // From discard_unreadable_data() until a checkpoint succeeds.
   std::unique_ptr<Timer> retry_timer_;  // Pending while a segment is blocked.
   LossMonitor monitor_;
   BlockReader reader_;

@@ -123,7 +123,8 @@ SpacePlan plan_checkpoint_space(const SegmentLog& log, const SpaceDemand& demand
 SpacePlan plan_reclaim_space(const SegmentLog& log, const SpaceDemand& demand) {
   SpacePlan plan =
       plan_space(log.get_array(), measure_occupancy(log), demand, get_max_width(log.get_array()));
-  plan.min_free_segments = 0;
+  plan.min_free_segments =
+      std::min<size_t>(plan.min_free_segments, log.get_array().get_free_segment_count());
   plan.target_free_blocks = INT64_MAX;
   return plan;
 }

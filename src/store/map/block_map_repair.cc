@@ -144,6 +144,32 @@ Task<Result<size_t>> BlockMapWriter::merge_partial_blocks(std::span<const TreeKe
   co_return appends.size();
 }
 
+Task<> BlockMapWriter::destroy_partial_blocks() {
+  auto& blocks = state_.partial_blocks.blocks;
+  for (auto entry = blocks.begin(); entry != blocks.end();) {
+    std::vector<std::pair<TreeKey, Task<Result<Bytes>>>> reads;
+    for (; entry != blocks.end() && reads.size() < kMaxMergedBlockCount; ++entry) {
+      reads.emplace_back(entry->first, read_with_base(entry->first, entry->second));
+    }
+    co_await slicer_.reserve_time(kRepairEntryCost * reads.size());
+    std::vector<TreeKey> lost_keys;
+    for (auto& read : reads) {
+      const Result<Bytes> contents = co_await read.second;
+      const PartialBlock& block = blocks.at(read.first);
+      if (!contents || block.lost_sectors != 0 || block.base_slot == kUnresolvedSlot) {
+        lost_keys.push_back(read.first);
+      }
+    }
+    for (const TreeKey key : lost_keys) {
+      record_probe("store.partial_block_destroyed");
+      blocks.erase(key);
+      locations_.put(make_pointer_entry(key, kDestroyedBlock));
+      options_.on_unreadable_block(key);
+    }
+    entry = blocks.upper_bound(reads.back().first);
+  }
+}
+
 Task<Status> BlockMapWriter::recount_mapped_blocks(FamilyId family_id) {
   record_probe("store.mapped_blocks_recounted");
   VolumeFamily& family = get_mutable_family(family_id);

@@ -15,8 +15,6 @@ constexpr uint64_t kMinDeferredBlocks = 256;
 // Sweeps ignore the budget beyond this count, so that a family never runs out of layer IDs.
 constexpr size_t kMaxUnsweptLayerCount = 40'000;
 
-// Each manifest stores the table of partial blocks.
-constexpr size_t kMaxPartialBlockCount = 131'072;
 // Where ownership entries are unreadable, zeroing needs an entry for each chunk or a new layer.
 constexpr uint64_t kMaxExplicitHoleChunks = 4096;
 // In a family with more layers, an overwrite first tries the entries of the volume's own layer.
@@ -189,11 +187,14 @@ Task<Status> BlockMapWriter::write_blocks(std::vector<BlockWrite> writes) {
     const Status status = co_await write_volume_blocks(group);
     if (!status) co_return status;
   }
-  if (state_.partial_blocks.blocks.size() > kMaxPartialBlockCount) {
-    co_return make_error(ErrorCode::kIoError,
+  const size_t partial_count = state_.partial_blocks.blocks.size();
+  if (partial_count <= options_.shape.max_partial_blocks) co_return Status();
+  if (!options_.may_destroy_partial_blocks) {
+    co_return make_error(ErrorCode::kLimitExceeded,
                          "{} unreadable blocks are partly overwritten, above the limit of {}",
-                         state_.partial_blocks.blocks.size(), kMaxPartialBlockCount);
+                         partial_count, options_.shape.max_partial_blocks);
   }
+  co_await destroy_partial_blocks();
   co_return Status();
 }
 

@@ -37,6 +37,8 @@ class BlockMapWriter {
     UnreadableMapPages& unreadable_pages;
     // Receives the location key of each block that is unreadable, or is written with lost sectors.
     std::function<void(TreeKey)> on_unreadable_block;
+    // Beyond the limit on partial blocks, those with an unreadable sector become kDestroyedBlock.
+    bool may_destroy_partial_blocks = false;
   };
 
   struct Relocation {
@@ -65,7 +67,8 @@ class BlockMapWriter {
   // Ignores the budget while more than max_used_blocks are used.
   Task<Status> run_sweeps(uint64_t max_used_blocks);
   // Moves the live blocks among those of a committed stripe. Fails only if an append does.
-  Task<Result<Relocation>> relocate_blocks(std::vector<TaggedBlock> blocks);
+  // With may_destroy, the unreadable data blocks become kDestroyedBlock instead of staying.
+  Task<Result<Relocation>> relocate_blocks(std::vector<TaggedBlock> blocks, bool may_destroy);
   // Writes the trees, removes the empty segments from the log, and returns the new state.
   Task<Result<BlockMapState>> finish();
 
@@ -127,7 +130,8 @@ class BlockMapWriter {
   // In block_relocation.cc.
   Task<std::vector<TaggedBlock>> select_live_data(std::vector<TaggedBlock> blocks,
                                                   Status& read_status);
-  Task<Status> copy_data(std::span<const TaggedBlock> blocks, Status& read_status);
+  Task<Status> copy_data(std::span<const TaggedBlock> blocks, bool may_destroy,
+                         Status& read_status);
   Task<Relocation> relocate_pages(std::span<const TaggedBlock> blocks);
 
   // In block_map_repair.cc.
@@ -136,6 +140,7 @@ class BlockMapWriter {
   Task<Result<size_t>> merge_partial_blocks(std::span<const TreeKey> keys);
   // Returns the version's data block with the sectors of its base.
   Task<Result<Bytes>> read_with_base(TreeKey key, PartialBlock block);
+  Task<> destroy_partial_blocks();
   Task<Status> recount_mapped_blocks(FamilyId family_id);
   void start_purge(FamilyId family_id);
   Task<Status> run_purges();

@@ -18,7 +18,7 @@ std::vector<BlockPointer> list_pointers(std::span<const TaggedBlock> blocks) {
 }  // namespace
 
 Task<Result<BlockMapWriter::Relocation>> BlockMapWriter::relocate_blocks(
-    std::vector<TaggedBlock> blocks) {
+    std::vector<TaggedBlock> blocks, bool may_destroy) {
   if (blocks.empty() || get_tag_kind(blocks.front().tag) != BlockKind::kData) {
     co_return co_await relocate_pages(blocks);
   }
@@ -28,8 +28,10 @@ Task<Result<BlockMapWriter::Relocation>> BlockMapWriter::relocate_blocks(
   relocation.live_count = live_blocks.size();
   if (!live_blocks.empty()) record_probe("store.live_data_selected");
   std::ranges::sort(live_blocks, {}, &TaggedBlock::tag);
-  const Status status = co_await copy_data(live_blocks, relocation.read_status);
+  const Status status = co_await copy_data(live_blocks, may_destroy, relocation.read_status);
   if (!status) co_return forward_error(status);
+  // A block whose entry is unreadable keeps it. Reads fail, because segment IDs are never reused.
+  if (may_destroy) relocation.read_status = {};
   co_return relocation;
 }
 
@@ -71,7 +73,8 @@ Task<std::vector<TaggedBlock>> BlockMapWriter::select_live_data(std::vector<Tagg
   co_return live_blocks;
 }
 
-Task<Status> BlockMapWriter::copy_data(std::span<const TaggedBlock> blocks, Status& read_status) {
+Task<Status> BlockMapWriter::copy_data(std::span<const TaggedBlock> blocks, bool may_destroy,
+                                       Status& read_status) {
   if (blocks.empty()) co_return Status();
   co_await slicer_.reserve_time(kBlockReadCost * blocks.size());
   const Result<Bytes> contents = co_await read_block_list(log_.get_array(), list_pointers(blocks));
@@ -87,13 +90,16 @@ Task<Status> BlockMapWriter::copy_data(std::span<const TaggedBlock> blocks, Stat
   }
   if (blocks.size() == 1) {
     record_probe("store.unreadable_block_kept");
-    options_.on_unreadable_block(get_tag_key(blocks.front().tag));
+    const TreeKey key = get_tag_key(blocks.front().tag);
+    options_.on_unreadable_block(key);
+    if (may_destroy) locations_.put(make_pointer_entry(key, kDestroyedBlock));
     if (!is_mutation_enabled("unreadable-block-retention")) read_status = forward_error(contents);
     co_return Status();
   }
   // Bisect, so that only the unreadable blocks stay.
-  Task<Status> first_half = copy_data(blocks.first(blocks.size() / 2), read_status);
-  const Status second_status = co_await copy_data(blocks.subspan(blocks.size() / 2), read_status);
+  Task<Status> first_half = copy_data(blocks.first(blocks.size() / 2), may_destroy, read_status);
+  const Status second_status =
+      co_await copy_data(blocks.subspan(blocks.size() / 2), may_destroy, read_status);
   const Status first_status = co_await first_half;
   co_return first_status ? second_status : first_status;
 }

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "base/test_hooks.h"
 #include "store/tree/tree_updater.h"
 
 namespace pairstore {
@@ -13,6 +14,8 @@ namespace {
 constexpr size_t kMaxUpdatesPerPass = 4096;
 constexpr size_t kMaxRelocationsPerPass = 256;
 constexpr Duration kUpdateCopyCost(10);
+// In UnreadablePages, it stands for more pages than can be detached one by one.
+constexpr TreeKey kWholeTreeKey = KeyRange().end;
 
 }  // namespace
 
@@ -216,6 +219,13 @@ void BufferedTree::relocate_unreadable_pages() {
 }
 
 Task<Status> BufferedTree::flush(TreeShape shape, DetachPolicy detach_policy) {
+  if (pending_relocations_.contains(kWholeTreeKey)) {
+    pending_relocations_.clear();
+    if (state_.root.pointer.address != 0) {
+      record_probe("store.tree_detached");
+      state_.add_detached({.end = detach_policy.key_limit}, std::exchange(state_.root, {}));
+    }
+  }
   TreeUpdater updater(pages_, options_, shape, detach_policy, state_, on_replaced_);
   TimeSlicer& slicer = pages_.get_slicer();
   while (!pending_updates_.empty() || !pending_relocations_.empty()) {
@@ -236,6 +246,9 @@ Task<Status> BufferedTree::flush(TreeShape shape, DetachPolicy detach_policy) {
 
     co_await slicer.reserve_time(kUpdateCopyCost * updates.size());
     const Status status = co_await updater.update_tree(updates, relocations);
+    if (updater.has_reached_detach_limit() && unreadable_pages_ != nullptr) {
+      unreadable_pages_->try_emplace(kWholeTreeKey, 0);
+    }
     if (!status) co_return status;
   }
   co_return Status();

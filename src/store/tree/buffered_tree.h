@@ -61,6 +61,7 @@ class BufferedTree {
   // From now on, adds each attached page that a lookup cannot read to pages.
   void track_unreadable_pages(UnreadablePages& pages) { unreadable_pages_ = &pages; }
   // The next flush() detaches each of the tracked pages, or writes it again if it is readable.
+  // If an earlier flush() had too many pages to detach, it detaches the root instead.
   void relocate_unreadable_pages();
   // Turns up to page_limit readable pages of the detached subtrees into pending updates, and
   // returns their key ranges. The entries for which is_obsolete holds are erased instead.

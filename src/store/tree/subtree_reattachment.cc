@@ -7,6 +7,9 @@ namespace pairstore {
 namespace {
 
 constexpr Duration kReattachedEntryCost(500);
+// Reattachment ends after this many subtrees that it cannot merge. That bounds their number, which
+// grows when a readable page is replaced with its children.
+constexpr size_t kMaxSkippedSubtreeCount = 8192;
 
 }  // namespace
 
@@ -16,7 +19,8 @@ bool BufferedTree::is_newest_detached(size_t index) const {
 }
 
 Task<bool> BufferedTree::can_reattach_page() const {
-  for (size_t index = 0; index < state_.get_detached().size(); ++index) {
+  const size_t count = state_.get_detached().size();
+  for (size_t index = count - std::min(count, kMaxSkippedSubtreeCount); index < count; ++index) {
     if (!is_newest_detached(index)) continue;
     const TreeRoot root = state_.get_detached()[index].root;
     const Result<SharedPage> page = co_await pages_.load_page(root.pointer, CachePriority::kLow);
@@ -32,6 +36,7 @@ Task<std::vector<KeyRange>> BufferedTree::reattach_pages(size_t page_limit,
   for (size_t end = state_.get_detached().size(); end > 0 && ranges.size() < page_limit;) {
     const size_t index = end - 1;
     const size_t later_count = state_.get_detached().size() - end;
+    if (later_count >= kMaxSkippedSubtreeCount) break;
     const KeyRange range = state_.get_detached()[index].range;
     bool is_reattached = is_newest_detached(index);
     if (is_reattached) is_reattached = co_await try_reattach_page(index, is_obsolete);

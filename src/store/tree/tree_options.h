@@ -9,6 +9,11 @@ namespace pairstore {
 struct TreeShape {
   size_t max_leaf_entries = kPageSlotCount;
   size_t max_children = 32;
+  // Each lookup searches the detached subtrees, and each manifest stores them. Beyond this count,
+  // the whole tree is detached as one subtree.
+  size_t max_detached_subtrees = 8192;
+  // Each manifest stores the block map's table of partial blocks.
+  size_t max_partial_blocks = 131'072;
 
   [[nodiscard]] size_t get_max_buffered_entries() const { return max_leaf_entries - max_children; }
 };

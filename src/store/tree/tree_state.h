@@ -28,6 +28,11 @@ struct TreeState {
   void set_detached(DetachedSubtrees subtrees) {
     detached = subtrees.empty() ? nullptr : std::make_shared<DetachedSubtrees>(std::move(subtrees));
   }
+  void add_detached(KeyRange range, TreeRoot page) {
+    DetachedSubtrees subtrees(get_detached().begin(), get_detached().end());
+    subtrees.push_back({range, page, ++detach_count});
+    set_detached(std::move(subtrees));
+  }
   // Returns the highest serial of the detached subtrees that overlap range, or 0.
   [[nodiscard]] uint32_t find_detach_serial(KeyRange range) const {
     uint32_t serial = 0;

@@ -8,8 +8,6 @@
 namespace pairstore {
 namespace {
 
-// Each lookup searches the list of detached subtrees, and each manifest stores it.
-constexpr size_t kMaxDetachedSubtreeCount = 8192;
 constexpr Duration kPageLoadCost(1000);
 constexpr Duration kPageWriteCost(2000);
 constexpr Duration kBufferUpdateCost(5);
@@ -54,14 +52,15 @@ Task<Status> TreeUpdater::update_tree(EntrySpan updates, EntrySpan relocations) 
 }
 
 bool TreeUpdater::try_detach_page(TreeRoot page, KeyRange range) {
-  DetachedSubtrees subtrees(state_.get_detached().begin(), state_.get_detached().end());
-  if (page.level > detach_policy_.max_level || subtrees.size() >= kMaxDetachedSubtreeCount ||
-      is_mutation_enabled("map-page-detachment")) {
+  if (page.level > detach_policy_.max_level || is_mutation_enabled("map-page-detachment")) {
+    return false;
+  }
+  if (state_.get_detached().size() >= shape_.max_detached_subtrees) {
+    has_reached_detach_limit_ = true;
     return false;
   }
   record_probe("store.page_detached");
-  subtrees.push_back({range, page, ++state_.detach_count});
-  state_.set_detached(std::move(subtrees));
+  state_.add_detached(range, page);
   return true;
 }
 

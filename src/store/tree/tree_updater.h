@@ -19,6 +19,7 @@ class TreeUpdater {
   // For each of the relocations, the pages on the path to its key are written again, down to the
   // level that is its value. Both spans must stay valid until the task ends.
   Task<Status> update_tree(EntrySpan updates, EntrySpan relocations);
+  [[nodiscard]] bool has_reached_detach_limit() const { return has_reached_detach_limit_; }
 
  private:
   // The contents of a page that is being changed. It can be larger than a page.
@@ -69,6 +70,7 @@ class TreeUpdater {
   DetachPolicy detach_policy_;
   TreeState& state_;
   ReplacementHandler on_replaced_;
+  bool has_reached_detach_limit_ = false;
 };
 
 }  // namespace pairstore

@@ -252,6 +252,12 @@ Status StoreProxy::fail_disk(DiskAddress disk) {
   return status;
 }
 
+Status StoreProxy::discard_unreadable_data() {
+  Status status;
+  loop_.run_on_worker([&] { status = backend_->store->discard_unreadable_data(); });
+  return status;
+}
+
 void StoreProxy::start_scrub() {
   run_disk_command([](DiskManager& disks) { disks.start_scrub(); });
 }

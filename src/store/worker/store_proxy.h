@@ -46,6 +46,7 @@ class StoreProxy final : public Store, private DiskManager {
   [[nodiscard]] StoreUsage get_usage() const override;
   [[nodiscard]] std::string get_checkpoint_obstacle() const override;
   [[nodiscard]] std::shared_ptr<const LossReport> get_loss_report() const override;
+  Status discard_unreadable_data() override;
   DiskManager& get_disk_manager() override { return *this; }
 
  private:

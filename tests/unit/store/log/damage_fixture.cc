@@ -47,7 +47,18 @@ void DamageFixture::commit_batch(const Batch& batch) {
          .inherited_sectors = static_cast<SectorMask>(~write.sectors),
          .lost_sectors = write.lost_sectors});
   }
-  root_ = bed_.run_task(store_->write_checkpoint(owned.batch)).value();
+  Result<std::string> root = make_error(ErrorCode::kStaleRequest, "not written yet");
+  Task<Result<std::string>> checkpoint;
+  for (int seconds = 0; !root; ++seconds) {
+    PAIRSTORE_CHECK(seconds < 100 && root.error().code == ErrorCode::kStaleRequest);
+    if (!checkpoint.is_running()) checkpoint = store_->write_checkpoint(owned.batch);
+    const TimePoint deadline = bed_.get_runtime().get_time() + std::chrono::seconds(1);
+    bed_.run_until(
+        [&] { return !checkpoint.is_running() || bed_.get_runtime().get_time() >= deadline; });
+    if (!checkpoint.is_running()) root = checkpoint.take_result();
+    if (!root && !store_->get_checkpoint_obstacle().empty()) on_blocked_checkpoint_();
+  }
+  root_ = *root;
   store_->confirm_checkpoint();
 }
 

@@ -23,6 +23,7 @@ class DamageFixture : public LogStoreFixture {
 
   explicit DamageFixture(uint64_t seed = 1, TreeShape tree_shape = {});
 
+  // Calls on_blocked_checkpoint_ each second while the checkpoint has an obstacle.
   void commit_batch(const Batch& batch);
   void write_range(BlockRange range);
   // Lets time pass, and commits the checkpoints that the store requests.
@@ -43,6 +44,8 @@ class DamageFixture : public LogStoreFixture {
   uint64_t count_unreadable_blocks(BlockRange range);
   // Reads every block that the model has, and verifies the counters and the store.
   void expect_no_loss();
+
+  Callback<> on_blocked_checkpoint_ = [] {};
 
   using BlockValues = std::array<uint64_t, kSectorsPerBlock>;
   std::map<VolumeId, std::map<uint64_t, BlockValues>> model_;

@@ -163,7 +163,11 @@ class RandomDamageTest : public DamageFixture, public testing::WithParamInterfac
   static constexpr VolumeId kVolumeCount = 4;
   static constexpr uint64_t kChunkCount = 24;
 
-  RandomDamageTest() : DamageFixture(GetParam(), {.max_leaf_entries = 12, .max_children = 4}) {}
+  // Seeds from 72 on also reach the limit on detached subtrees.
+  RandomDamageTest()
+      : DamageFixture(GetParam(), {.max_leaf_entries = 12,
+                                   .max_children = 4,
+                                   .max_detached_subtrees = GetParam() % 144 < 72 ? 8192U : 3U}) {}
 
   VolumeId choose_volume() { return 1 + (random_() % kVolumeCount); }
   uint64_t choose_block() { return (random_() % kChunkCount * kBlocksPerChunk) + (random_() % 3); }
@@ -220,7 +224,13 @@ TEST_P(RandomDamageTest, NothingIsWrongOrLostOnceTheDisksReturn) {
   expect_no_loss();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomDamageTest, testing::Range<uint64_t>(60, 72));
+// PAIRSTORE_STORE_SEEDS sets the number of seeds.
+auto list_damage_seeds() {
+  const char* count = std::getenv("PAIRSTORE_STORE_SEEDS");
+  return testing::Range<uint64_t>(60, 60 + (count == nullptr ? 18 : std::stoull(count)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomDamageTest, list_damage_seeds());
 
 }  // namespace
 }  // namespace pairstore
