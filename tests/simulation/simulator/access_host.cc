@@ -111,6 +111,7 @@ Task<Status> AccessHost::set_shared(bool is_shared) {
 Task<Status> AccessHost::verify_value(PoolClient& client, uint64_t expected_value,
                                       std::string_view event) {
   const Result<SectorValues> values = co_await read_sectors(client, range_);
+  if (!values && get_context().is_read_error_expected(values.error())) co_return Status();
   if (!values) co_return forward_error(values);
   if (values->front() == expected_value) co_return Status();
   co_return make_error(ErrorCode::kCorruption, "read {} after {}, expected {}", values->front(),

@@ -120,7 +120,7 @@ Task<> CatalogHost::verify_range(PoolClient& client, SectorRange range,
                                  const SectorValues& expected_values) {
   const Result<SectorValues> values = co_await read_sectors(client, range);
   if (!values) {
-    check_error_is_expected(values.error());
+    check_read_error_is_expected(values.error());
     co_return;
   }
   for (size_t index = 0; index < values->size(); ++index) {

@@ -43,11 +43,14 @@ void Host::expect_data_loss() {
   if (client_->get_statistics().epoch == 0) kill_client();
 }
 
+void Host::check_read_error_is_expected(const Error& error) {
+  if (!context_.is_read_error_expected(error)) check_error_is_expected(error);
+}
+
 void Host::check_error_is_expected(const Error& error) {
   if ((error.code == ErrorCode::kNoSpace && context_.profile.may_fill_pool) ||
       (error.code == ErrorCode::kSessionExpired && context_.profile.may_expire_sessions) ||
-      (error.code == ErrorCode::kTimeout && has_request_timeout_) ||
-      (is_media_error(error) && context_.may_reads_fail)) {
+      (error.code == ErrorCode::kTimeout && has_request_timeout_)) {
     return;
   }
   is_stopping_ = true;

@@ -31,6 +31,8 @@ class Host {
   PoolClient& get_client() { return *client_; }
   // Reports a violation unless the run's profile explains error.
   void check_error_is_expected(const Error& error);
+  // Also accepts the errors of unreadable data disks, which no other request may return.
+  void check_read_error_is_expected(const Error& error);
 
  private:
   Task<> send_bursts();

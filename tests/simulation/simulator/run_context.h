@@ -5,10 +5,6 @@
 
 namespace pairstore::simulation {
 
-inline bool is_media_error(const Error& error) {
-  return error.code == ErrorCode::kIoError || error.code == ErrorCode::kCorruption;
-}
-
 // What the workloads, the faults and the checks of one run share.
 struct RunContext {
   explicit RunContext(Profile run_profile)
@@ -20,6 +16,11 @@ struct RunContext {
     if (violation) return;
     violation = fmt::format(format, std::forward<Args>(args)...);
     logger.log_error("violation: {}", *violation);
+  }
+
+  [[nodiscard]] bool is_read_error_expected(const Error& error) const {
+    return may_reads_fail &&
+           (error.code == ErrorCode::kIoError || error.code == ErrorCode::kCorruption);
   }
 
   const Profile profile;

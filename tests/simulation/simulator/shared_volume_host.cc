@@ -52,7 +52,7 @@ Task<> SharedVolumeHost::send_read(SectorRange range) {
   if (values) {
     volumes_.history.record_read(host_index_, range, start_time, *values);
   } else {
-    check_error_is_expected(values.error());
+    check_read_error_is_expected(values.error());
   }
 }
 
@@ -72,9 +72,6 @@ Task<> SharedVolumeHost::send_write(SectorRange range, uint64_t value) {
     co_return;
   }
   check_error_is_expected(status.error());
-  if (is_media_error(status.error())) {
-    get_context().report_violation("unexpected error: a write failed: {}", status.error().message);
-  }
   const ErrorCode code = status.error().code;
   if (code == ErrorCode::kNoSpace && range.sector_count <= kMaxAtomicSectorCount) {
     history.record_write_refusal(index);
