@@ -49,7 +49,8 @@ class DamagedPool:
         self.expected[offset:end] = data
 
     def wait_for_checkpoint(self) -> None:
-        wait_until(lambda: self.get_status()["journal_used_bytes"] < SECTOR_SIZE, "a checkpoint")
+        wait_until(lambda: int(self.get_status()["journal_used_bytes"]) < SECTOR_SIZE,
+                   "a checkpoint")
 
     def is_readable(self, offset: int, length: int) -> bool:
         try:

@@ -167,9 +167,65 @@ void LogStoreFixture::expect_model_contents() {
   }
 }
 
+void LogStoreFixture::expect_model_difference(VolumeId volume_id, VolumeId base_id) {
+  auto values = volumes_.at(base_id);
+  const auto& expected = volumes_.at(volume_id);
+  for (uint64_t first_block = 0; first_block < kVolumeBlocks;) {
+    const BlockRange rest{volume_id, first_block, kVolumeBlocks - first_block};
+    const VolumeDifference difference =
+        bed_.run_task(store_->compare_volumes(rest, base_id)).value();
+    for (const BlockRange& range : difference.zeroed_ranges) {
+      values.erase(values.lower_bound(range.first_block),
+                   values.lower_bound(range.first_block + range.block_count));
+    }
+    for (const BlockRange& range : difference.written_ranges) {
+      for (const auto& block : list_blocks(range)) values[block.second] = expected.at(block.second);
+    }
+    first_block = difference.end_block;
+  }
+  ASSERT_TRUE(values == expected) << "volume " << volume_id << ", base " << base_id;
+}
+
+void LogStoreFixture::expect_model_sharing() {
+  std::map<uint64_t, size_t> reader_counts;
+  for (const auto& [volume_id, values] : volumes_) {
+    for (const auto& [block_index, value] : values) ++reader_counts[value];
+  }
+  std::map<VolumeId, uint64_t> exclusive_counts;
+  for (std::optional<uint64_t> position = 0; position;) {
+    const ExclusiveBlockCounts counts = bed_.run_task(store_->count_exclusive_blocks(*position));
+    for (const auto& [volume_id, count] : counts.block_counts) exclusive_counts[volume_id] += count;
+    position = counts.next_position;
+  }
+  constexpr uint64_t kSharingBlockCount = 200;
+  for (const auto& [volume_id, values] : volumes_) {
+    uint64_t exclusive_count = 0;
+    std::vector expected(kSharingBlockCount, BlockSharing::kHole);
+    for (const auto& [block_index, value] : values) {
+      const bool is_exclusive = reader_counts[value] == 1;
+      exclusive_count += is_exclusive ? 1 : 0;
+      if (block_index >= kSharingBlockCount) continue;
+      expected[block_index] = is_exclusive ? BlockSharing::kExclusive : BlockSharing::kShared;
+    }
+    EXPECT_EQ(exclusive_counts[volume_id], exclusive_count) << "volume " << volume_id;
+    EXPECT_LE(store_->get_volume_private_bytes(volume_id), exclusive_count * kBlockSize);
+    EXPECT_EQ(bed_.run_task(store_->find_block_sharing({volume_id, 0, kSharingBlockCount})),
+              expected);
+  }
+}
+
 void LogStoreFixture::expect_consistent_store() {
   expect_model_contents();
+  for (auto volume = volumes_.begin(); volume != volumes_.end(); ++volume) {
+    // Nearby IDs are often consecutive snapshots.
+    auto base = volume;
+    for (int count = 0; count < 3 && ++base != volumes_.end(); ++count) {
+      expect_model_difference(volume->first, base->first);
+      expect_model_difference(base->first, volume->first);
+    }
+  }
   finish_background_work();
+  expect_model_sharing();
   std::set<uint64_t> distinct_values;
   for (const auto& [volume_id, values] : volumes_) {
     EXPECT_EQ(store_->get_volume_used_bytes(volume_id), values.size() * kBlockSize);

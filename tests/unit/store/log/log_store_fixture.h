@@ -62,6 +62,10 @@ class LogStoreFixture : public testing::Test {
   using Volumes = std::map<VolumeId, std::map<uint64_t, uint64_t>>;  // Values by block index.
 
   std::unique_ptr<OwnedBatch> apply_changes(const Changes& changes, Volumes& volumes);
+  // Applies the store's difference to the model of base_id, which must yield that of volume_id.
+  void expect_model_difference(VolumeId volume_id, VolumeId base_id);
+  // Compares the answers about exclusive blocks with the model. Requires that no sweep runs.
+  void expect_model_sharing();
   Task<> commit_root(std::string root);
 
   TreeShape tree_shape_;

@@ -93,6 +93,25 @@ TEST_P(LogStoreRandomTest, SharesAndFreesExactlyTheBlocksOfTheModel) {
   expect_consistent_store();
 }
 
+// Beyond 32 layers, overwrites and differences look up single layers, and reads cache their views.
+TEST_P(LogStoreRandomTest, LongSnapshotChainMatchesTheModel) {
+  constexpr VolumeId kFirstSnapshotId = kVolumeCount + 1;
+  VolumeId next_id = kFirstSnapshotId;
+  for (int round = 1; round <= 150 && !HasFailure(); ++round) {
+    const VolumeId volume_id = random_() % 8 == 0 ? 2 : 1;
+    Changes changes{.written_blocks = choose_blocks({volume_id, 0, 130}, 6)};
+    if (random_() % 2 == 0) changes.volume_operations.push_back({next_id++, 1});
+    const VolumeId snapshot_id = kFirstSnapshotId + (random_() % (next_id - kVolumeCount));
+    if (random_() % 8 == 0) changes.volume_operations.push_back({snapshot_id, 0});
+    if (round > 1 && random_() % 20 == 0) changes.volume_operations.push_back({2, snapshot_id});
+    if (random_() % 6 == 0) changes.zeroed_ranges.push_back({1, random_() % 130, 20});
+    if (random_() % 30 == 0) changes.zeroed_ranges.push_back({2, random_() % 130, 1000});
+    commit_changes(changes);
+    if (round % 5 == 0) expect_model_contents();
+    if (round % 50 == 0) expect_consistent_store();
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LogStoreRandomTest, list_seeds());
 
 using LogStoreCrashTest = LogStoreFixture;
