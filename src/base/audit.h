@@ -22,7 +22,7 @@ class AuditSink {
   virtual void add_event(AuditEvent event) = 0;
 };
 
-// Like the log, the sink belongs to the process. Call only while no event loop runs. With a null
+// The audit sink belongs to the process. Call only while no event loop runs. With a null
 // sink, which is the default, events are discarded.
 void set_audit_sink(AuditSink* sink);
 void record_audit_event(AuditEvent event);

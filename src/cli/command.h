@@ -76,7 +76,7 @@ class Command {
   // Also adds --config and PAIRSTORE_CONFIG, and loads that file before it calls action.
   void set_cluster_action(ClusterAction action,
                           AuthorityCertificate authority = AuthorityCertificate::kRequired);
-  // The same for a coroutine, which runs on a new event loop.
+  // Adds and loads --config as set_cluster_action() does, then runs start_task on a new event loop.
   void set_cluster_task(ClusterTask start_task);
 
  private:

@@ -17,7 +17,7 @@ class TableReader {
  public:
   TableReader(const toml::table& table, Status& status) : table_(table), status_(status) {}
 
-  // These leave value unchanged if key is absent or invalid.
+  // read_string() and read_value() leave value unchanged if key is absent or invalid.
   void read_string(std::string_view key, std::string& value);
   template <typename T, typename Value>
   void read_value(std::string_view key, Result<T> (*parse_value)(std::string_view), Value& value) {

@@ -23,7 +23,7 @@ class PoolSession {
     PoolPort& port;
     Principal principal;
     uint64_t incarnation;  // Random.
-    // Neither of these may destroy the session.
+    // on_change and on_failure must not destroy the PoolSession.
     Callback<> on_change;  // can_submit() has changed.
     Callback<const Error&> on_failure;
   };

@@ -38,7 +38,8 @@ std::optional<RegionHeader> load_region_header(ByteSpan block) {
   if (copy.header.magic != kRegionMagic || copy.crc != compute_header_crc(copy.header)) {
     return primary.magic == kRegionMagic ? std::optional(primary) : std::nullopt;
   }
-  // These members can be one store ahead of the copy. A damaged ID only costs trust in the ring.
+  // The members taken from primary can be one store ahead of the copy. A damaged ID only makes the
+  // ring untrusted.
   RegionHeader header = copy.header;
   header.journal_id = primary.journal_id;
   header.retained_journal_id = primary.retained_journal_id;

@@ -114,7 +114,10 @@ Result<HostRecords> HostRegistry::merge_replicas(
     HostRecords hosts;
     for (const auto& [name, entry] : *stored) {
       if (hosts[name].ParseFromString(entry.value)) continue;
-      return make_error(ErrorCode::kCorruption, "the record of host '{}' is malformed", name);
+      return make_error(
+          ErrorCode::kCorruption,
+          "the record of host '{}' at revision {} is not a valid protobuf message ({} bytes)", name,
+          entry.revision, entry.value.size());
     }
     Transaction restoration;
     for (const Result<proto::QueryResult>& replica : replicas) {

@@ -53,9 +53,10 @@ struct FrameHeader {
 static_assert(FixedLayout<FrameHeader> && sizeof(FrameHeader) == 8);
 
 inline Error make_malformed_frame_error(FrameType type) {
-  return {
-      .code = ErrorCode::kProtocolError,
-      .message = fmt::format("malformed or unexpected frame of type {}", std::to_underlying(type))};
+  return {.code = ErrorCode::kProtocolError,
+          .message =
+              fmt::format("frame type {} is unexpected on this connection, or its body is invalid",
+                          std::to_underlying(type))};
 }
 
 // Returns nullopt if body is not a valid encoding of the protobuf type Message.

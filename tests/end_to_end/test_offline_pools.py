@@ -78,7 +78,7 @@ def test_gap_is_refused_unless_data_loss_is_accepted(cluster, start_gateway):
     checkpointed.write_batch()
     cluster.wait_for_pools("pair0-a", state="online", journal_used_bytes=0)
 
-    # These writes precede the disk log and reach no checkpoint, so only the journals hold them.
+    # The next batch precedes the disk log and reaches no checkpoint, so only the journals hold it.
     cluster.run_dev("throttle", *SHELVES, "--rate", "4K")
     wait_until(lambda: all("limited" in cluster.read_logs()[shelf] for shelf in SHELVES))
     journaled.write_batch()

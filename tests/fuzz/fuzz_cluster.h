@@ -27,7 +27,7 @@ class FuzzCluster {
   // Calls send for each message, and lets the receiver finish all the work that they cause.
   void deliver_messages(std::span<const ByteSpan> messages, absl::FunctionRef<void(ByteSpan)> send);
 
-  // These two abort on a timeout.
+  // run_until() and run_task() abort on a timeout.
   void run_until(const std::function<bool()>& predicate) {
     PAIRSTORE_CHECK(world_.run_until(predicate));
   }

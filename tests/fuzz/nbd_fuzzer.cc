@@ -41,7 +41,7 @@ void run_target(std::span<const ByteSpan> messages) {
   std::optional<RawPeer> peer(runtime.connect(address));
   cluster.deliver_messages(messages, [&peer](ByteSpan message) { peer->send(message); });
 
-  // The same bytes in one piece, from a client that disconnects with its requests in progress.
+  // A second client sends all messages at once, and disconnects with its requests in progress.
   peer.emplace(runtime.connect(address));
   cluster.run_until([&peer] { return peer->has_received_data(); });
   for (const ByteSpan message : messages) peer->send(message);

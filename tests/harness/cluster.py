@@ -15,7 +15,7 @@ CONTROLLERS = ("pair0-a", "pair0-b")
 SHELVES = ("pair0-shelf0", "pair0-shelf1", "pair0-shelf2")
 WATCHDOGS = ("pair0-a-watchdog", "pair0-b-watchdog")
 # On an overloaded machine a controller can stall for long enough to lose its pools or its mirror.
-# These settings keep such a second fault out of a test of crashes.
+# Longer timeouts keep such a second fault out of a test of crashes.
 STALL_TOLERANT_SETTINGS = {"watchdog.hang_timeout": "5s", "detection.peer_timeout": "5s"}
 
 CommandResult = subprocess.CompletedProcess[str]

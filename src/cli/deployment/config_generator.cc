@@ -88,7 +88,7 @@ Status assign_ports(ClusterConfig& config, uint64_t base_port) {
       shelf.metrics_address = Address{kLoopbackHost, allocate_ports(shelf, 1).port};
     }
     if (&pair != &config.pairs.front()) continue;
-    // These follow the first pair, so that adding a pair changes no other node's port.
+    // The managers' ports follow the first pair's, so that adding a pair changes no existing port.
     for (ManagerConfig& manager : config.managers) {
       manager.address = allocate_ports(manager, 1);
       manager.metrics_address = Address{kLoopbackHost, allocate_ports(manager, 1).port};

@@ -171,7 +171,7 @@ std::optional<Bytes> AdminQueue::read_log(const Command& command) {
     case LogPage::kErrors:
     case LogPage::kHealth:
     case LogPage::kFirmwareSlots:
-      return Bytes();  // These are mandatory, and read as zeros.
+      return Bytes();  // Mandatory log pages, which read as zeros.
   }
   return std::nullopt;
 }

@@ -70,12 +70,12 @@ enum class Feature : uint8_t { kQueueCount = 0x07, kEventMask = 0x0b, kKeepAlive
 // The status code type in bits 8 to 10, the status code below it, and Do Not Retry in bit 14.
 enum class StatusCode : uint16_t {
   kSuccess = 0,
-  // The host retries these.
+  // Status codes that the host retries.
   kTransientTransportError = 0x0022,
   kControllerBusy = 0x0181,
   kInternalPathError = 0x0300,
   kAnaInaccessible = 0x0302,
-  // These are final.
+  // Status codes with Do Not Retry set.
   kInvalidOpcode = 0x4001,
   kInvalidField = 0x4002,
   kInternalError = 0x4006,

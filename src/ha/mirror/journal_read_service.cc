@@ -20,9 +20,16 @@ void JournalReadService::add_connection(std::unique_ptr<Connection> connection) 
 
 void JournalReadService::handle_request(FrameType type, ByteSpan body) {
   const auto request = consume_struct<JournalReadRequest>(body);
-  if (type != FrameType::kJournalReadRequest || !request || request->size > kMaxJournalReadSize ||
-      connection_->get_queued_bytes() > 0) {
+  if (type != FrameType::kJournalReadRequest || !request) {
     connection_->close_with_error(make_malformed_frame_error(type));
+    return;
+  }
+  if (request->size > kMaxJournalReadSize || connection_->get_queued_bytes() > 0) {
+    connection_->close_with_error(
+        {.code = ErrorCode::kProtocolError,
+         .message = fmt::format(
+             "journal read of {} bytes with {} reply bytes unsent, expected at most {} and 0",
+             request->size, connection_->get_queued_bytes(), kMaxJournalReadSize)});
     return;
   }
   const uint64_t offset = request->offset % ring_.get_capacity();

@@ -38,8 +38,11 @@ PoolClient& PoolClientSet::get_client(const PoolLocator& pool, const PoolClientO
 Result<PoolLocator> PoolClientSet::resolve_location(const proto::PoolLocation& location) {
   if (auto pool = find_pool(cluster_, location.pool_name())) return pool;
   if (location.controllers_size() != kControllerCount || location.pool_index() > UINT16_MAX) {
-    return make_error(ErrorCode::kProtocolError, "the location of pool {} is malformed",
-                      location.pool_name());
+    return make_error(ErrorCode::kProtocolError,
+                      "the location of pool {} has {} controllers and pool index {}, expected {} "
+                      "controllers and an index up to {}",
+                      location.pool_name(), location.controllers_size(), location.pool_index(),
+                      kControllerCount, UINT16_MAX);
   }
   PairConfig pair;
   for (size_t index = 0; index < kControllerCount; ++index) {

@@ -23,7 +23,7 @@ Result<std::unique_ptr<NbdServer>> start_nbd_server(Runtime& runtime, const Addr
                                                     const std::vector<NbdExport>& exports,
                                                     const NbdLimits& limits = {});
 
-// The same, but exports is used only for handshakes, and connection_server serves the requests.
+// Starts an NBD server that uses exports only for handshakes; connection_server serves requests.
 Result<std::unique_ptr<NbdServer>> start_nbd_server(
     Runtime& runtime, const Address& address, const std::vector<NbdExport>& exports,
     const NbdLimits& limits, std::unique_ptr<nbd::ConnectionServer> connection_server);

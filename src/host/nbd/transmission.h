@@ -65,7 +65,7 @@ class Transmission final : private StreamHandler {
   std::unique_ptr<Request> next_request_;
   size_t received_payload_size_ = 0;
   uint64_t request_bytes_ = 0;  // Memory of admitted requests.
-  uint64_t memory_bytes_ = 0;   // The same plus queued replies, as last reported to admission_.
+  uint64_t memory_bytes_ = 0;   // request_bytes_ plus queued replies, as reported to admission_.
   Condition stop_condition_;
   Task<> admission_task_;
 };

@@ -12,7 +12,9 @@ Result<proto::AdminReply> parse_reply(const std::string& controller_name, FrameT
                                       ByteSpan body) {
   std::optional<proto::AdminReply> reply = parse_message<proto::AdminReply>(body);
   if (type != FrameType::kAdminReply || !reply) {
-    return make_error(ErrorCode::kProtocolError, "{} sent a malformed reply", controller_name);
+    return make_error(ErrorCode::kProtocolError,
+                      "{} sent a frame of type {} with {} bytes, which is not a valid AdminReply",
+                      controller_name, std::to_underlying(type), body.size());
   }
   if (reply->error_code() == 0) return std::move(*reply);
   return make_error(static_cast<ErrorCode>(reply->error_code()), "{}", reply->message());
@@ -59,8 +61,10 @@ Task<Result<proto::ShelfState>> send_shelf_request(Runtime& runtime, PoolLocator
     if (const auto state = reply ? parse_message<proto::ShelfState>(*reply) : std::nullopt) {
       result = *state;
     } else {
-      result = make_error(ErrorCode::kUnavailable, "{}: {}; check that the shelf is running",
-                          shelf.get_name(), reply ? "malformed reply" : reply.error().message);
+      result = make_error(
+          ErrorCode::kUnavailable, "{}: {}; check that the shelf is running", shelf.get_name(),
+          reply ? fmt::format("the reply of {} bytes is not a valid ShelfState", reply->size())
+                : reply.error().message);
     }
     finished.notify_all();
   });

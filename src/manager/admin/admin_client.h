@@ -15,7 +15,7 @@ Task<Result<proto::AdminReply>> send_admin_request(Runtime& runtime, PoolLocator
                                                    size_t controller_index,
                                                    proto::AdminRequest request, Duration timeout);
 
-// The same for a request to a shelf that needs no reservation and is answered with its state.
+// Sends a shelf one request, which must need no reservation and be answered with a ShelfState.
 Task<Result<proto::ShelfState>> send_shelf_request(Runtime& runtime, PoolLocator pool,
                                                    size_t shelf_index, ShelfRequest request);
 

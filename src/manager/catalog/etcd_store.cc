@@ -47,7 +47,9 @@ Result<TransactionReply> parse_reply(const std::string& text) try {
   }
   return result;
 } catch (const std::exception& error) {
-  return make_error(ErrorCode::kProtocolError, "malformed reply: {}", error.what());
+  return make_error(ErrorCode::kProtocolError,
+                    "the transaction reply of {} bytes cannot be parsed: {}", text.size(),
+                    error.what());
 }
 
 class EtcdStore final : public KeyValueStore {

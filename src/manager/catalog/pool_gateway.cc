@@ -20,7 +20,7 @@ Task<> store_result(Task<T> task, std::optional<T>& result, Condition& finished)
   finished.notify_all();
 }
 
-// These errors are permanent for a PoolClient, but not for the pool.
+// Returns true if the error of result is permanent for a PoolClient, but not for the pool.
 template <typename T>
 bool needs_new_client(const Result<T>& result) {
   return !result && (result.error().code == ErrorCode::kDataLoss ||

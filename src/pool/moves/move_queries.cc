@@ -44,7 +44,9 @@ Task<MoveQueryHandler::QueryResult> MoveQueryHandler::answer_query(RequestContex
                                                                    ByteSpan payload) {
   const auto query = parse_message<MoveQuery>(payload);
   if (!query || query->operation_case() == MoveQuery::OPERATION_NOT_SET) {
-    co_return make_error(ErrorCode::kInvalidArgument, "malformed MoveQuery");
+    co_return make_error(
+        ErrorCode::kInvalidArgument, "the MoveQuery of {} bytes {}", payload.size(),
+        query ? "has no operation that this release supports" : "is not a valid protobuf message");
   }
   if (query->has_locate_volume_id()) {
     co_return locate_volume(context.request.client_id, query->locate_volume_id(),

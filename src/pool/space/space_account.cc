@@ -131,7 +131,7 @@ void SpaceAccount::record_command(const proto::Command& command) {
 void SpaceAccount::update_promises() {
   const uint64_t tail_offset = state_.get_ring().get_tail().offset;
   if (tail_offset != tail_offset_) {
-    // These writes have had their checkpoint, or have been cancelled.
+    // A write blocked at or before tail_offset_ has had its checkpoint, or has been cancelled.
     absl::erase_if(blocked_offsets_,
                    [this](const auto& entry) { return entry.second <= tail_offset_; });
     tail_offset_ = tail_offset;

@@ -12,14 +12,20 @@ namespace {
 constexpr uint32_t kMetadataFormatVersion = 1;
 
 Status make_malformed_record_error(const Record& record) {
-  return make_error(ErrorCode::kCorruption, "journal record {} is malformed", record.header.lsn);
+  return make_error(ErrorCode::kCorruption,
+                    "journal record {} is malformed: type {}, volume {}, offset {}, length {}",
+                    record.header.lsn, std::to_underlying(record.header.type),
+                    record.header.volume_id, record.header.volume_offset, record.header.length);
 }
 
 }  // namespace
 
 Status PoolState::load_checkpoint(ByteSpan metadata) {
   const auto message = parse_message<proto::PoolMetadata>(metadata);
-  if (!message) return make_error(ErrorCode::kCorruption, "the checkpoint's metadata is malformed");
+  if (!message) {
+    return make_error(ErrorCode::kCorruption, "the checkpoint's metadata of {} bytes is malformed",
+                      metadata.size());
+  }
   if (!metadata.empty() && message->format_version() != kMetadataFormatVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the checkpoint has metadata version {}, but this release reads version {}",

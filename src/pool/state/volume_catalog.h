@@ -57,7 +57,7 @@ class VolumeCatalog {
   // The find functions return null for an unknown volume.
   [[nodiscard]] const Volume* find_by_id(VolumeId volume_id) const;
   [[nodiscard]] const Volume* find_by_name(const std::string& name) const;
-  // These return the volume if the range is a valid host request for it.
+  // The check functions return the volume if the range is a valid host request for it.
   [[nodiscard]] Result<const Volume*> check_read_range(VolumeId volume_id, uint64_t offset,
                                                        uint64_t length) const;
   [[nodiscard]] Result<const Volume*> check_write_range(VolumeId volume_id, uint64_t offset,

@@ -49,7 +49,8 @@ Result<PoolLocator> request_location(const ClusterConfig& cluster, const std::st
   try {
     return parse_location(cluster, *location);
   } catch (const Json::exception& error) {
-    return make_error(ErrorCode::kProtocolError, "malformed location: {}", error.what());
+    return make_error(ErrorCode::kProtocolError, "the location of volume '{}' cannot be parsed: {}",
+                      name, error.what());
   }
 }
 

@@ -13,8 +13,8 @@ namespace pairstore {
 // A killed process keeps its locks until the kernel has unmapped its memory.
 inline constexpr Duration kLockTimeout = std::chrono::seconds(3);
 
-// These create path if it is missing, accessible only to its owner, and lock it for as long as the
-// returned descriptor is open.
+// lock_directory() and lock_file() create path if it is missing, accessible only to its owner, and
+// lock it for as long as the returned descriptor is open.
 Result<FileDescriptor> lock_directory(const std::string& path, Duration timeout = kLockTimeout);
 Result<FileDescriptor> lock_file(const std::string& path, Duration timeout = kLockTimeout);
 

@@ -5,9 +5,10 @@
 
 namespace pairstore {
 
-// These two also restrict context to TLS 1.3. The first loads the node's certificate and key, and
-// the second makes a handshake fail unless the peer presents that node's certificate.
+// Restricts context to TLS 1.3, and loads the certificate and key of the node in options.
 Status present_certificate(SSL_CTX& context, const TlsOptions& options);
+// Restricts context to TLS 1.3, and makes a handshake fail unless the peer presents the certificate
+// of the node in options.
 void require_certificate(SSL_CTX& context, const TlsOptions& options);
 
 Result<OpenSslHandle<SSL_CTX>> create_server_context(const TlsOptions& options);

@@ -10,7 +10,7 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kSlotCount = 2;
 
-// The same in every format version. Followed by the value.
+// SlotHeader has one layout in every format version, and is followed by the value.
 struct SlotHeader {
   SlotPair::Magic magic;
   uint32_t version;

@@ -46,7 +46,8 @@ class BlockReader {
     [[nodiscard]] ColumnSet get_responsive_columns() const;
     [[nodiscard]] bool can_avoid_disk() const;
     [[nodiscard]] bool is_correct(uint32_t row, ByteSpan cell) const;
-    // These copy the correct cells to their destinations, and return true once all are filled.
+    // The fill functions copy the correct cells to their destinations, and return true once all
+    // destinations are filled.
     bool fill_from_column(ByteSpan data);
     bool fill_from_rows(RowBuffer& rows);
   };

@@ -54,7 +54,7 @@ class SimulatedCluster {
   // Succeeds if the pool is served, mirrored and fully redundant, according to the controllers.
   [[nodiscard]] Status check_health() const;
 
-  // Like World::run_until(), but evaluates predicate only every few simulated milliseconds.
+  // Runs the world until predicate holds, and evaluates it every few simulated milliseconds.
   bool poll_until(const std::function<bool()>& predicate, Duration timeout = kRecoveryTimeout);
   bool wait_until_healthy();
 

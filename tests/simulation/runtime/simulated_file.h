@@ -31,7 +31,7 @@ class SimulatedFile {
   void extend(uint64_t size) { contents_.size = std::max(contents_.size, size); }
   FileSnapshot take_snapshot();
 
-  // These three take any alignment, and their changes are durable at once.
+  // The *_bytes functions take any alignment, and their changes are durable at once.
   Bytes read_bytes(uint64_t offset, size_t length);
   void overwrite_bytes(uint64_t offset, ByteSpan data);
   void corrupt_bytes(uint64_t offset, size_t length = 1);

@@ -18,8 +18,8 @@ struct DiskConditions {
   double write_failure_probability = 0;
   // Also applies to durable writes. A failed sync loses unsynced writes of its file.
   double sync_failure_probability = 0;
-  // These two apply to volatile writes, and report success. A misdirected write lands at the offset
-  // of the previous volatile write.
+  // Only volatile writes are lost or misdirected, and they report success. A misdirected write goes
+  // to the offset of the previous volatile write.
   double lost_write_probability = 0;
   double misdirected_write_probability = 0;
   // Only files whose path contains this string fail.
@@ -50,7 +50,7 @@ class Storage {
   SimulatedFile& get_file(const std::string& path) { return *files_.at(path); }
   StorageSnapshot take_snapshot();
 
-  // Like unlink and rename, these four do not affect handles that are already open.
+  // The remove and restore functions do not affect handles that are already open.
   void remove_file(const std::string& path) { files_.erase(path); }
   void remove_all_files() { files_.clear(); }
   void restore_file(const std::string& path, const FileSnapshot& snapshot);

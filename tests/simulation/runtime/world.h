@@ -39,12 +39,13 @@ class Process final : public Runtime {
     return reference;
   }
 
-  // Like SIGSTOP and SIGCONT: the kernel still accepts connections and completes disk operations.
+  // freeze() and resume() simulate SIGSTOP and SIGCONT: the kernel still accepts connections and
+  // completes disk operations.
   void freeze() { loop_.set_frozen(true); }
   void resume() { loop_.set_frozen(false); }
-  // Like SIGKILL. Destroys the adopted objects. Other existing timers, streams, listeners and disk
-  // files never call back again. The Process can be used again at once, as its own restart. Not
-  // allowed inside a callback of this process.
+  // Simulates SIGKILL, and destroys the adopted objects. Other existing timers, streams, listeners
+  // and disk files never call back again. The Process can be used again at once, as its own
+  // restart. Not allowed inside a callback of this process.
   void kill();
 
   [[nodiscard]] TimePoint get_time() const override { return loop_.get_time(); }

@@ -7,7 +7,7 @@ namespace pairstore::simulation {
 enum class FaultMode : uint8_t {
   kSingle,       // One fault at a time in a healthy cluster. P4's time limit applies.
   kOverlapping,  // Any faults at once, which leave at least one copy of all data.
-  kDisaster,     // The same, except that both controllers may lose their journals.
+  kDisaster,     // Any faults at once, including the loss of both controllers' journals.
 };
 
 // Everything that is constant during one run.

@@ -292,8 +292,9 @@ TEST(ScenarioTest, UnacknowledgedRecordsOfARestartedOwnerAreNoGapWithAStaleMirro
   });
 }
 
-// As above, soon after a takeover that left unacknowledged records in the partner's journal. The
-// fallback names that journal, because the link is cut before a mirrored record is committed.
+// The owner restarts and loses its journal soon after a takeover that left unacknowledged records
+// in the partner's journal. The fallback names the partner's journal, because the link is cut
+// before a mirrored record is committed.
 TEST(ScenarioTest, AbandonedRecordsOfTheFormerOwnerAreNoGap) {
   const auto inject_faults = [](Scenario& scenario) {
     ASSERT_TRUE(scenario.world.run_task(scenario.cluster.hand_over(0)));
