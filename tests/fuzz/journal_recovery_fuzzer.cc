@@ -101,20 +101,38 @@ std::vector<Seed> make_seeds() {
   };
   const Bytes boundary = make_record(RecordType::kBoundary);
 
-  proto::JournalCommand journal_command;
-  journal_command.mutable_open_session()->set_instance_name("host");
-  Seed commands{metadata, make_record(RecordType::kCommand, journal_command.SerializeAsString())};
-  for (const proto::Command& command : make_seed_commands()) {
-    *journal_command.mutable_host_command() = command;
-    commands.push_back(make_record(RecordType::kCommand, journal_command.SerializeAsString()));
-    commands.push_back(boundary);
-  }
-  return {
-      commands,
+  const auto make_command_record = [&](const proto::JournalCommand& command) {
+    return make_record(RecordType::kCommand, command.SerializeAsString());
+  };
+  proto::JournalCommand session;
+  session.mutable_open_session()->set_instance_name("host");
+  proto::JournalCommand lifetime;
+  lifetime.mutable_begin_lifetime()->set_seed(std::string(16, 's'));
+  proto::JournalCommand rollback = lifetime;
+  rollback.mutable_begin_lifetime()->set_data_generation(1);
+  rollback.mutable_begin_lifetime()->set_follows_data_loss(true);
+
+  std::vector<Seed> seeds{
       {metadata, make_record(RecordType::kWrite, std::string(kBlockSize, 'w')), boundary},
       {metadata, make_record(RecordType::kWrite, std::string(kSectorSize, 'w')),
        make_record(RecordType::kZero), make_record(RecordType::kRefusal), boundary, boundary},
+      {metadata, make_command_record(lifetime),
+       make_message(RecordHeader{.type = RecordType::kCommandResult}), boundary, boundary},
   };
+  for (const std::vector<proto::Command>& commands : make_command_sequences()) {
+    Seed seed{metadata, make_command_record(session)};
+    for (const proto::Command& command : commands) {
+      proto::JournalCommand journal_command;
+      *journal_command.mutable_host_command() = command;
+      seed.insert(seed.end(), {make_command_record(journal_command), boundary});
+    }
+    seeds.push_back(seed);  // Without a lifetime, the rules of release 0.1.0 apply.
+    seed.insert(seed.begin() + 1, make_command_record(lifetime));
+    // The rollback precedes the last command and its boundary record.
+    seed.insert(seed.end() - 2, make_command_record(rollback));
+    seeds.push_back(std::move(seed));
+  }
+  return seeds;
 }
 
 }  // namespace pairstore::fuzz

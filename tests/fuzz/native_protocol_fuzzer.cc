@@ -49,6 +49,74 @@ void send_requests(FuzzCluster& cluster, std::span<const ByteSpan> messages) {
   });
 }
 
+std::vector<proto::MoveQuery> make_move_queries() {
+  std::vector<proto::MoveQuery> queries;
+  const auto add_query = [&queries]() -> proto::MoveQuery& {
+    proto::MoveQuery& query = queries.emplace_back();
+    query.set_move_id(kSeedMoveId);
+    query.set_round(kSeedMoveRound);
+    return query;
+  };
+  add_query().mutable_list_moves();
+  queries.back().set_required_checkpoint_offset(1);
+  add_query().set_locate_volume_id(FuzzCluster::kVolumeId);
+  add_query().mutable_list_items();
+  // The round's temporary snapshot has the next volume ID.
+  add_query().mutable_find_changes()->set_item_id(FuzzCluster::kVolumeId + 1);
+  add_query().mutable_read_write_log()->set_hold_milliseconds(1);
+  add_query().mutable_report_progress()->set_copied_bytes(1);
+  add_query().set_list_images(0);
+  return queries;
+}
+
+// Numbers the requests of the seeds.
+class SeedFactory {
+ public:
+  Bytes make_request(HostOpcode opcode, uint32_t length, std::string_view payload = {},
+                     uint32_t flags = 0) {
+    return make_message(HostRequest{.sequence_number = ++sequence_number_,
+                                    .first_unanswered = 1,
+                                    .offset = kBlockSize - kSectorSize,
+                                    .length = length,
+                                    .volume_id = FuzzCluster::kVolumeId,
+                                    .opcode = opcode,
+                                    .flags = flags},
+                        payload);
+  }
+
+  void append_commands(Seed& seed, std::span<const proto::Command> commands) {
+    for (const proto::Command& command : commands) {
+      seed.push_back(make_request(HostOpcode::kCommand, 0, command.SerializeAsString()));
+    }
+  }
+
+  // Limits the volume to one request per second, and then sends more than that.
+  Seed make_deferral_seed() {
+    proto::Command command;
+    command.mutable_set_volume_limits()->set_name(FuzzCluster::kVolumeName);
+    command.mutable_set_volume_limits()->mutable_limits()->set_requests_per_second(1);
+    Seed seed;
+    append_commands(seed, {&command, 1});
+    for (int index = 0; index < 4; ++index) {
+      seed.push_back(make_request(HostOpcode::kRead, kKiB, {}, kAcceptsDeferralFlag));
+      seed.push_back(make_request(HostOpcode::kZero, kKiB, {}, kAcceptsDeferralFlag));
+    }
+    return seed;
+  }
+
+  Seed make_move_query_seed() {
+    Seed seed;
+    append_commands(seed, make_export_commands());
+    for (const proto::MoveQuery& query : make_move_queries()) {
+      seed.push_back(make_request(HostOpcode::kMoveQuery, 0, query.SerializeAsString()));
+    }
+    return seed;
+  }
+
+ private:
+  uint64_t sequence_number_ = 0;
+};
+
 }  // namespace
 
 void run_target(std::span<const ByteSpan> messages) {
@@ -61,32 +129,31 @@ void run_target(std::span<const ByteSpan> messages) {
 }
 
 std::vector<Seed> make_seeds() {
-  uint64_t sequence_number = 0;
-  const auto make_request = [&](HostOpcode opcode, uint32_t length, std::string_view payload = {}) {
-    return make_message(HostRequest{.sequence_number = ++sequence_number,
-                                    .first_unanswered = 1,
-                                    .offset = kBlockSize - kSectorSize,
-                                    .length = length,
-                                    .volume_id = FuzzCluster::kVolumeId,
-                                    .opcode = opcode},
-                        payload);
-  };
-  const Bytes write_request = make_request(HostOpcode::kWrite, kKiB, std::string(kKiB, 'w'));
-  Seed commands{write_request};
-  for (const proto::Command& command : make_seed_commands()) {
-    commands.push_back(make_request(HostOpcode::kCommand, 0, command.SerializeAsString()));
-  }
+  SeedFactory factory;
+  const Bytes write_request =
+      factory.make_request(HostOpcode::kWrite, kKiB, std::string(kKiB, 'w'));
   proto::OpenSession session;
   session.set_instance_name("host");
   session.set_incarnation(1);
-  return {
-      commands,
-      {write_request, write_request, make_request(HostOpcode::kRead, 8 * kKiB),
-       make_request(HostOpcode::kZero, 8 * kKiB),
-       make_request(HostOpcode::kMapAllocation, 64 * kKiB)},
-      {make_request(HostOpcode::kOpenSession, 0, session.SerializeAsString()),
-       make_request(HostOpcode::kQuery, 0), make_request(HostOpcode::kKeepalive, 0)},
+  session.set_origin("machine:/socket");
+  session.set_can_resume_writes(true);
+  proto::Query page_query;
+  page_query.set_first_name(FuzzCluster::kVolumeName);
+  std::vector<Seed> seeds{
+      {write_request, write_request, factory.make_request(HostOpcode::kRead, 8 * kKiB),
+       factory.make_request(HostOpcode::kZero, 8 * kKiB),
+       factory.make_request(HostOpcode::kMapAllocation, 64 * kKiB)},
+      {factory.make_request(HostOpcode::kOpenSession, 0, session.SerializeAsString()),
+       factory.make_request(HostOpcode::kQuery, 0),
+       factory.make_request(HostOpcode::kQuery, 0, page_query.SerializeAsString()),
+       factory.make_request(HostOpcode::kKeepalive, 0)},
+      factory.make_deferral_seed(),
+      factory.make_move_query_seed(),
   };
+  for (const std::vector<proto::Command>& commands : make_command_sequences()) {
+    factory.append_commands(seeds.emplace_back(Seed{write_request}), commands);
+  }
+  return seeds;
 }
 
 }  // namespace pairstore::fuzz

@@ -11,12 +11,21 @@ namespace {
 
 constexpr Epoch kInitialEpoch = 2;
 
+proto::Membership make_membership() {
+  proto::Membership membership;
+  membership.set_pool_uuid(std::string(16, 'p'));
+  membership.set_cluster_uuid(std::string(16, 'c'));
+  return membership;
+}
+
 Bytes make_reserve_request(Epoch epoch) {
   proto::Reservation reservation;
   reservation.set_epoch(epoch);
   reservation.set_holder("pair0-a");
   reservation.set_holder_incarnation(1);
   reservation.set_home_owner("pair0-a");
+  *reservation.mutable_expected_identity()->mutable_membership() = make_membership();
+  reservation.mutable_expected_identity()->add_known_disks()->set_disk_id(1);
   return make_message(ShelfRequest{.epoch = epoch, .opcode = ShelfOpcode::kReserve},
                       reservation.SerializeAsString());
 }
@@ -83,7 +92,18 @@ std::vector<Seed> make_seeds() {
         .epoch = kInitialEpoch, .length = kBlockSize, .disk_index = disk_index, .opcode = opcode};
     return make_message(request, std::string(payload_size, 'w'));
   };
+  const auto make_disk_size_request = [](ShelfOpcode opcode, Epoch epoch) {
+    return make_message(ShelfRequest{
+        .epoch = epoch, .offset = kGiB, .disk_index = kFirstDataDiskIndex, .opcode = opcode});
+  };
   return {
+      {make_message(ShelfRequest{.epoch = kInitialEpoch, .opcode = ShelfOpcode::kAssignMembership},
+                    make_membership().SerializeAsString()),
+       make_request(ShelfOpcode::kCheckSession), make_reserve_request(kInitialEpoch + 1)},
+      {make_disk_size_request(ShelfOpcode::kInstallDisk, kInitialEpoch),
+       make_disk_size_request(ShelfOpcode::kInstallDisk, 0)},
+      {make_request(ShelfOpcode::kWrite, kFirstDataDiskIndex, kBlockSize),
+       make_disk_size_request(ShelfOpcode::kGrowDisks, 0)},
       {make_request(ShelfOpcode::kKeepalive), make_request(ShelfOpcode::kCheckReservation),
        make_request(ShelfOpcode::kWriteMailbox, kMailboxDiskIndex, 16),
        make_request(ShelfOpcode::kInspect)},
