@@ -45,7 +45,8 @@ const RULES = [
   ["warning", "Reduced redundancy", ({ pools }) => pools.map((pool) =>
     pool.degraded_bytes > 0 && `${pool.name} has ${formatSize(pool.degraded_bytes)} to rebuild`)],
   ["warning", "Nearly full", ({ pools }) => pools.map((pool) => pool.nearly_full &&
-    `${pool.name} is ${formatPercent((pool.used_bytes + pool.reserved_bytes) / pool.capacity_bytes)} full`)],
+    `${pool.name} is ` +
+    `${formatPercent((pool.used_bytes + pool.reserved_bytes) / pool.capacity_bytes)} full`)],
   ["warning", "Taken over", ({ pools }) => pools.map((pool) =>
     pool.state === "online" && pool.current_owner !== pool.home_owner &&
     `${pool.current_owner} serves for ${pool.home_owner} until giveback`)],
