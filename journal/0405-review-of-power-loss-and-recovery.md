@@ -15,6 +15,10 @@ one controller's pools. The exit status now depends on the named controller's po
 At its longest delay, a silent owner paused the hosts for 9.1 s (one trial, default timeouts). The delay was a multiple of
 `detection.peer_timeout`, so a timeout of 2 s would have given 18 s. It is now at most 8 s.
 
+Freezing each successive owner also started the backoff, although no work was the cause. Only a hung event loop beside
+a running one does now. Work that stalls all loops at once therefore moves the pool as before. A controller with one
+pool has one loop, so its freeze still counts as a hang.
+
 ## Changes of journal.sync
 
 The random seeds kept one setting for both controllers throughout, so only a few scenarios reached the code that

@@ -14,20 +14,25 @@ constexpr Duration kMaxHangDelay = std::chrono::seconds(8);
 
 }  // namespace
 
-void HangBackoff::record_owner_state(bool is_owner_hung, TimePoint now) {
+bool HangBackoff::record_owner_state(bool is_owner_hung, TimePoint now) {
   if (!is_owner_hung) {
     hang_start_time_.reset();
-    return;
+    return false;
   }
   if (now - std::exchange(last_hang_time_, now) > kHangMemoryFactor * peer_timeout_) {
     delay_factor_ = 0;
   }
-  if (!hang_start_time_) hang_start_time_ = now;
+  if (hang_start_time_) return false;
+  hang_start_time_ = now;
+  return true;
+}
+
+Duration HangBackoff::get_delay() const {
+  return std::min(delay_factor_ * peer_timeout_, kMaxHangDelay);
 }
 
 bool HangBackoff::should_wait(TimePoint now) const {
-  return hang_start_time_ &&
-         now < *hang_start_time_ + std::min(delay_factor_ * peer_timeout_, kMaxHangDelay);
+  return hang_start_time_ && now < *hang_start_time_ + get_delay();
 }
 
 void HangBackoff::handle_epoch_end(bool was_taken_over) {

@@ -13,8 +13,10 @@ class HangBackoff {
  public:
   explicit HangBackoff(Duration peer_timeout) : peer_timeout_(peer_timeout) {}
 
-  // Call at each poll of the standby. is_owner_hung is false for an owner that has exited.
-  void record_owner_state(bool is_owner_hung, TimePoint now);
+  // Call at each poll of the standby. is_owner_hung is false for an owner that has exited, is
+  // frozen or is silent. Returns true if a hang starts.
+  bool record_owner_state(bool is_owner_hung, TimePoint now);
+  [[nodiscard]] Duration get_delay() const;
   // True while the owner is hung, and has not been for as long as the current delay.
   [[nodiscard]] bool should_wait(TimePoint now) const;
   // An epoch that this controller served has ended, with a takeover by the partner or otherwise.

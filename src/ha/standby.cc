@@ -75,9 +75,14 @@ Task<> Standby::poll_mailbox() {
 
 std::optional<TakeoverRequest> Standby::decide_takeover() {
   const TimePoint now = node_.runtime.get_time();
-  hang_backoff_.record_owner_state(is_owner_hung(), now);
+  const bool has_hang_started = hang_backoff_.record_owner_state(is_owner_hung(), now);
   if (hang_backoff_.should_wait(now) && !is_mutation_enabled("hang-backoff")) {
     record_probe("standby.waits_for_hung_owner");
+    if (has_hang_started) {
+      node_.logger.log_warning(
+          "delays the takeover by {} s, because the pool's owners hang repeatedly",
+          to_seconds(hang_backoff_.get_delay()));
+    }
     return std::nullopt;
   }
   if (now < next_attempt_time_) return std::nullopt;
@@ -240,9 +245,7 @@ std::optional<std::string> Standby::find_reason_as_partner() const {
 }
 
 bool Standby::is_owner_hung() const {
-  return record_.current_owner() != node_.get_name() && find_partner_failure() &&
-         !node_.partner.is_exit_reported() &&
-         node_.partner.find_standby_status(record_.epoch()) == nullptr;
+  return record_.current_owner() != node_.get_name() && node_.partner.is_loop_hang_reported();
 }
 
 Duration Standby::get_detection_time() const {

@@ -1,5 +1,6 @@
 """A takeover that would not help: the partner cannot read all data, or would hang too."""
 
+import re
 import time
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from faults.isolated_pair import OWNER, PARTNER, SYNC_VARIANTS, IsolatedPair
 from faults.recorded_load import RecordedLoad
 from harness.cluster import SHELVES
+from harness.threads import stop_thread
 from harness.waiting import wait_until
 
 MIRROR_MODES = pytest.mark.parametrize("has_sync", SYNC_VARIANTS)
@@ -64,28 +66,52 @@ def test_partner_that_lacks_data_leaves_the_pool_to_its_owner(
     load.verify(is_service_promised=False)
 
 
-def test_repeated_hangs_stop_moving_the_pool(pair: IsolatedPair, load: RecordedLoad) -> None:
+def wait_for_redundant_owner(pair: IsolatedPair) -> str:
+    pair.restore_redundancy()
+    return str(pair.get_pool()["current_owner"])
+
+
+def hang_owners(pair: IsolatedPair, hang_count: int, seconds: float) -> list[str]:
+    """Stop the pool's event loop on each successive owner, and return those owners."""
     owners = []
-    for _ in range(12):
-        pair.restore_redundancy()
-        owners.append(pair.get_pool()["current_owner"])
-        pair.pause_nodes(owners[-1])
-        time.sleep(0.7)
-        pair.resume_nodes(owners[-1])
+    for _ in range(hang_count):
+        owners.append(wait_for_redundant_owner(pair))
+        with stop_thread(pair.cluster.get_process_id(owners[-1]), "loop0"):
+            time.sleep(seconds)
+    return owners
+
+
+def list_delays(pair: IsolatedPair) -> list[str]:
+    return re.findall(r"delays the takeover by (\d+) s", "".join(pair.cluster.read_logs().values()))
+
+
+def test_repeated_hangs_stop_moving_the_pool(pair: IsolatedPair, load: RecordedLoad) -> None:
+    owners = hang_owners(pair, hang_count=12, seconds=0.7)
     assert len(set(owners[:3])) == 2 and len(set(owners[-4:])) == 1, owners
+    assert list_delays(pair)
     load.verify()
 
 
-def test_silent_owner_after_repeated_hangs_is_replaced_within_the_budget(
+def test_longest_hang_delay_stays_within_the_budget(
         pair: IsolatedPair, load: RecordedLoad) -> None:
-    # Hangs of 5 s outlast each delay but the longest.
-    for _ in range(7):
-        pair.restore_redundancy()
-        owner = pair.get_pool()["current_owner"]
-        pair.pause_nodes(owner)
-        time.sleep(5)
-        pair.resume_nodes(owner)
+    hang_owners(pair, hang_count=7, seconds=5)  # Each hang outlasts every delay but the longest.
+    with stop_thread(pair.cluster.get_process_id(wait_for_redundant_owner(pair)), "loop0"):
+        load.wait_for_writes()
+    assert "8" in list_delays(pair)
+    load.verify()
+
+
+@pytest.mark.parametrize("suffixes", [[""], ["-watchdog", ""]], ids=["frozen", "silent"])
+def test_frozen_or_silent_owner_is_never_waited_for(
+        pair: IsolatedPair, load: RecordedLoad, suffixes: list[str]) -> None:
+    hang_owners(pair, hang_count=4, seconds=0.7)  # Both controllers would now wait for a hang.
     pair.restore_redundancy()
-    owner = pair.get_pool()["current_owner"]
-    pair.pause_nodes(f"{owner}-watchdog", owner)
+    delays = list_delays(pair)
+    for _ in range(4):
+        owner = wait_for_redundant_owner(pair)
+        nodes = [owner + suffix for suffix in suffixes]
+        pair.pause_nodes(*nodes)
+        pair.wait_for_owner(PARTNER if owner == OWNER else OWNER)
+        pair.resume_nodes(*nodes)
+    assert delays and list_delays(pair) == delays
     load.verify()

@@ -36,8 +36,10 @@ class PartnerMonitor {
   [[nodiscard]] const std::optional<proto::PeerStatus>& get_status() const { return status_; }
   // Describes the watchdog's alert about the partner's current incarnation, if there is one.
   [[nodiscard]] std::optional<std::string_view> get_alert() const;
-  [[nodiscard]] bool is_exit_reported() const {
-    return get_alert() && report_ && report_->state() == proto::WatchdogReport::STATE_EXITED;
+  // True if the alert is about a hang that a pool's work can have caused.
+  [[nodiscard]] bool is_loop_hang_reported() const {
+    return get_alert() && report_ && report_->state() == proto::WatchdogReport::STATE_HUNG &&
+           !report_->is_frozen();
   }
   // Returns the status if the partner is running, does not hold the pool, and has seen epoch.
   [[nodiscard]] const proto::PeerStatus* find_standby_status(Epoch epoch) const;

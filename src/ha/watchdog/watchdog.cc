@@ -40,7 +40,8 @@ class PollingWatchdog final : public Watchdog {
     }
     const Duration stall_time = update_stall_times(observation);
     const bool is_hung = stall_time >= settings_.watchdog.hang_timeout;
-    report_state(observation.incarnation, is_hung ? Report::STATE_HUNG : Report::STATE_RUNNING);
+    report_state(observation.incarnation, is_hung ? Report::STATE_HUNG : Report::STATE_RUNNING,
+                 is_hung && is_process_frozen());
     if (is_hung && stall_time >= settings_.watchdog.reset_timeout) {
       reset_controller_once(observation.incarnation);
     }
@@ -77,8 +78,19 @@ class PollingWatchdog final : public Watchdog {
     return longest_stall_time;
   }
 
-  void report_state(uint64_t incarnation, Report::State state) {
-    if (incarnation == report_.incarnation() && state == report_.state()) return;
+  // A freeze lasts until the hang ends, because the loops do not resume at one instant.
+  [[nodiscard]] bool is_process_frozen() const {
+    const auto is_stalled = [this](const LoopProgress& loop) {
+      return loop.stall_time >= settings_.watchdog.hang_timeout / 2;
+    };
+    return report_.is_frozen() || (loops_.size() > 1 && std::ranges::all_of(loops_, is_stalled));
+  }
+
+  void report_state(uint64_t incarnation, Report::State state, bool is_frozen = false) {
+    if (incarnation == report_.incarnation() && state == report_.state() &&
+        is_frozen == report_.is_frozen())
+      return;
+    report_.set_is_frozen(is_frozen);
     report_.set_incarnation(incarnation);
     report_.set_state(state);
     for (ReportChannel& channel : channels_) channel.send_report();

@@ -15,13 +15,14 @@ using Report = proto::WatchdogReport;
 
 struct FakeMonitor final : ControllerMonitor {
   ControllerObservation observe_controller() override {
-    ++observation.progress_counters[0];
+    if (!is_first_loop_stalled) ++observation.progress_counters[0];
     if (!is_second_loop_stalled) ++observation.progress_counters[1];
     return observation;
   }
   void reset_controller(uint64_t incarnation) override { resets.push_back(incarnation); }
 
   ControllerObservation observation{7, true, {0, 0}};
+  bool is_first_loop_stalled = false;
   bool is_second_loop_stalled = false;
   std::vector<uint64_t> resets;
 };
@@ -123,6 +124,20 @@ TEST_F(WatchdogTest, ReportsHangOfOneLoopAndItsEnd) {
   monitor_.is_second_loop_stalled = false;
   world_.run_for(30ms);
   expect_last_report(Report::STATE_RUNNING);
+}
+
+TEST_F(WatchdogTest, ReportsFreezeFromStallOfAllLoopsUntilHangEnds) {
+  start_and_connect();
+  const auto is_frozen_after_stall = [this](bool is_first_stalled, bool is_second_stalled) {
+    monitor_.is_first_loop_stalled = is_first_stalled;
+    monitor_.is_second_loop_stalled = is_second_stalled;
+    world_.run_for(config_.settings.watchdog.hang_timeout + 60ms);
+    return pools_[0].reports.back().is_frozen();
+  };
+  EXPECT_FALSE(is_frozen_after_stall(false, true));
+  EXPECT_TRUE(is_frozen_after_stall(true, true));
+  EXPECT_TRUE(is_frozen_after_stall(false, true));
+  EXPECT_FALSE(is_frozen_after_stall(false, false));
 }
 
 TEST_F(WatchdogTest, ResetsOnceAndDoesNotReportSuccessorAsHung) {

@@ -1,0 +1,33 @@
+"""Stops one thread of a process, which no signal can do."""
+
+import contextlib
+import ctypes
+import os
+from pathlib import Path
+from typing import Iterator
+
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+WAIT_FOR_ALL_THREADS = 0x40000000  # __WALL
+
+
+def send_ptrace_request(request: int, thread_id: int) -> None:
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.ptrace(request, thread_id, None, None) != 0:
+        raise OSError(ctypes.get_errno(), f"ptrace request {request} for thread {thread_id} failed")
+
+
+@contextlib.contextmanager
+def stop_thread(process_id: int, thread_name: str) -> Iterator[None]:
+    """Stop the first thread of that name. A thread inherits the name of its creator."""
+    thread_id = min(int(task.name) for task in Path(f"/proc/{process_id}/task").iterdir()
+                    if (task / "comm").read_text().strip() == thread_name)
+    send_ptrace_request(PTRACE_SEIZE, thread_id)
+    send_ptrace_request(PTRACE_INTERRUPT, thread_id)
+    os.waitpid(thread_id, WAIT_FOR_ALL_THREADS)
+    try:
+        yield
+    finally:
+        try:
+            send_ptrace_request(PTRACE_DETACH, thread_id)
+        except ProcessLookupError:  # The process was killed, and its tracer must reap the thread.
+            os.waitpid(thread_id, WAIT_FOR_ALL_THREADS)
