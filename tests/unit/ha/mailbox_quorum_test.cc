@@ -9,7 +9,7 @@ class MailboxQuorumTest : public testing::Test {
  public:
   MailboxQuorumTest() {
     PairConfig& pair = cluster.pairs.emplace_back();
-    pair.controllers[0].name = "a";
+    pair.controllers[0] = {.name = "a"};
     pair.shelves = {{{.name = "shelf0"}, {.name = "shelf1"}, {.name = "shelf2"}}};
     pair.pools.resize(1);
     pair.journal_size_bytes = kMinJournalRegionSize;
