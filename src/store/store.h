@@ -78,7 +78,7 @@ struct VolumeDifference {
 struct LostRange {
   enum class Cause : uint8_t {
     kUnreadableData,  // The sectors return if the damaged disks do.
-    kUnreadableMap,   // The same, but the damage is in the block map. It can hide holes too.
+    kUnreadableMap,   // The block map returns if the damaged disks do. Can include holes.
     kDestroyed,       // No copy exists.
   };
 
@@ -168,7 +168,7 @@ class Store {
   // DiskArray::get_disk_state() has changed for at least one disk.
   virtual void handle_disk_state_change() = 0;
 
-  // The same as in get_usage(), but cheap enough for every write.
+  // Returns the used bytes of get_usage(), and is cheap enough for every write.
   [[nodiscard]] virtual uint64_t get_used_bytes() const = 0;
   [[nodiscard]] virtual StoreUsage get_usage() const = 0;
   // Returns why checkpoints fail, or an empty string if they succeed or have failed only briefly.

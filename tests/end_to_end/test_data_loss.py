@@ -82,7 +82,7 @@ def test_pool_opens_when_its_manifest_returns(cluster, pool):
     cluster.run_dev("kill", *WATCHDOGS, *CONTROLLERS)
     pool.damage_rows(pool.find_rows(BLOB_KIND, lambda tag: True))
     cluster.run_dev("start", *WATCHDOGS, *CONTROLLERS, expected_status=None)
-    wait_until(lambda: "damaged" in cluster.run("status", expected_status=None).stdout,
+    wait_until(lambda: "manifest" in cluster.run("status", expected_status=None).stdout,
                "status names the damage")
     assert pool.get_status()["state"] == "offline"
     pool.restore_rows()

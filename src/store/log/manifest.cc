@@ -131,7 +131,13 @@ Task<Result<Blob>> append_blob(SegmentLog& log, TimeSlicer& slicer, ByteSpan con
 
 Task<Result<Bytes>> read_blob(SegmentArray& array, Blob blob) {
   Result<Bytes> contents = co_await read_block_list(array, std::move(blob.pointers));
-  if (contents) contents->resize(blob.size_bytes);
+  if (!contents) {
+    co_return make_error(contents.error().code,
+                         "the pool's manifest or metadata is unreadable: {}; bring back the "
+                         "damaged disks with their original files",
+                         contents.error().message);
+  }
+  contents->resize(blob.size_bytes);
   co_return contents;
 }
 

@@ -102,7 +102,8 @@ class BlockMapWriter {
   void apply_volume_operation(VolumeOperation operation);
   // Returns the suffix of range that exceeds the budget.
   Task<Result<BlockInterval>> zero_within_budget(BlockRange range);
-  // The same for a range in which a chunk without attached entries can still have data.
+  // Zeroes a range in which a chunk without attached entries can still have data. Returns the
+  // suffix of range that is left to a sweep.
   Task<Result<BlockInterval>> zero_each_chunk(BlockRange range);
   // All of writes are to one volume.
   Task<Status> write_volume_blocks(std::span<const BlockWrite> writes);
