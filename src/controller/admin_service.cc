@@ -50,19 +50,19 @@ AdminService::AdminService(const Dependencies& dependencies)
       configuration_(describe_configuration(options_.pool)) {}
 
 void AdminService::add_connection(std::unique_ptr<Connection> connection) {
-  sessions_.push_front({.connection = std::move(connection)});
-  const auto session = sessions_.begin();
-  session->connection->set_callbacks({
+  connections_.push_front({.connection = std::move(connection)});
+  const auto client = connections_.begin();
+  client->connection->set_callbacks({
       .on_frame =
-          [this, session](FrameType type, ByteSpan body) {
+          [this, client](FrameType type, ByteSpan body) {
             auto request = parse_message<proto::AdminRequest>(body);
-            if (type != FrameType::kAdminRequest || !request || session->task.is_running()) {
-              session->connection->close_with_error(make_malformed_frame_error(type));
+            if (type != FrameType::kAdminRequest || !request || client->task.is_running()) {
+              client->connection->close_with_error(make_malformed_frame_error(type));
               return;
             }
-            session->task = answer_request(*session->connection, std::move(*request));
+            client->task = answer_request(*client->connection, std::move(*request));
           },
-      .on_close = [this, session](const Error& /*error*/) { sessions_.erase(session); },
+      .on_close = [this, client](const Error& /*error*/) { connections_.erase(client); },
   });
 }
 

@@ -30,7 +30,7 @@ class AdminService {
   [[nodiscard]] proto::PoolStatus get_status() const;
 
  private:
-  struct Session {
+  struct AdminConnection {
     std::unique_ptr<Connection> connection;
     Task<> task;
   };
@@ -48,7 +48,7 @@ class AdminService {
   const EventLog& events_;
   PoolNodeOptions options_;
   proto::ControllerConfiguration configuration_;
-  std::list<Session> sessions_;
+  std::list<AdminConnection> connections_;
 };
 
 }  // namespace pairstore

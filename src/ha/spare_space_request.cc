@@ -5,7 +5,7 @@
 namespace pairstore {
 
 void request_spare_space(const PoolState& state, ShelfSessions& shelves) {
-  const auto has_deletion = [](const Generation& generation) {
+  const auto has_deletion = [](const JournalGeneration& generation) {
     return std::ranges::count(generation.index.get_volume_operations(), VolumeId{0},
                               &VolumeOperation::source_id) > 0;
   };

@@ -237,7 +237,7 @@ Task<Status> replay_journal(const NodeContext& node, Store& store, JournalPositi
   if (Status status = replayer.load_checkpoint(*metadata); !status) co_return status;
   const JournalRing& ring = replica.get_ring();
   for (Lsn lsn = checkpoint.lsn + 1; lsn <= ring.get_head().lsn; ++lsn) {
-    const std::optional<Record> record = ring.read_record(lsn);
+    const std::optional<JournalRecord> record = ring.read_record(lsn);
     if (!record) {
       co_return make_error(ErrorCode::kUnavailable, "journal record {} was damaged after the scan",
                            lsn);

@@ -61,8 +61,8 @@ uint64_t JournalRing::get_append_size(uint64_t payload_size) const {
   return record_size <= rest_of_lap ? record_size : rest_of_lap + record_size;
 }
 
-Record JournalRing::append_record(RecordHeader header,
-                                  absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
+JournalRecord JournalRing::append_record(RecordHeader header,
+                                         absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
   const uint64_t payload_size = header.get_payload_size();
   const uint64_t append_size = get_append_size(payload_size);
   PAIRSTORE_CHECK(append_size <= get_free_bytes());
@@ -73,7 +73,7 @@ Record JournalRing::append_record(RecordHeader header,
   return link_record(header, fill_payload);
 }
 
-Record JournalRing::append_record(const RecordHeader& header, ByteSpan payload) {
+JournalRecord JournalRing::append_record(const RecordHeader& header, ByteSpan payload) {
   PAIRSTORE_CHECK(payload.size() == header.get_payload_size());
   return append_record(header,
                        [payload](MutableByteSpan destination) { copy_into(destination, payload); });
@@ -103,13 +103,13 @@ bool JournalRing::store_bytes(uint64_t offset, ByteSpan bytes) {
   return true;
 }
 
-std::expected<Record, ChainEnd> JournalRing::extend_chain(uint64_t end_offset) {
+std::expected<JournalRecord, ChainEnd> JournalRing::extend_chain(uint64_t end_offset) {
   if (head_.offset + sizeof(RecordHeader) > end_offset) {
     return std::unexpected(ChainEnd::kIncomplete);
   }
   const RecordHeader header = get_header(head_.offset);
   if (!can_follow_head(header)) return std::unexpected(ChainEnd::kInvalid);
-  const Record record = make_record(head_.offset, header);
+  const JournalRecord record = make_record(head_.offset, header);
   if (record.end.offset > end_offset) return std::unexpected(ChainEnd::kIncomplete);
   const uint32_t prefix_crc = compute_prefix_crc(header);
   if (compute_and_store_crcs(record, prefix_crc) != header.crc) {
@@ -129,14 +129,14 @@ bool JournalRing::try_append_copy(ByteSpan bytes) {
          store_bytes(head_.offset, bytes) && extend_chain(head_.offset + bytes.size());
 }
 
-std::optional<Record> JournalRing::read_record(Lsn lsn) const {
+std::optional<JournalRecord> JournalRing::read_record(Lsn lsn) const {
   PAIRSTORE_CHECK(lsn > tail_.lsn && lsn <= head_.lsn);
   const size_t index = lsn - tail_.lsn - 1;
   const uint64_t offset = index == 0 ? tail_.offset : live_records_[index - 1].end_offset;
   const RecordHeader header = get_header(offset);
   const LiveRecord& live = live_records_[index];
   if (header.crc != live.crc || compute_prefix_crc(header) != live.prefix_crc) return std::nullopt;
-  const Record record = make_record(offset, header);
+  const JournalRecord record = make_record(offset, header);
   if (has_sectors(header) ||
       compute_record_crc(header, record.payload, live.prefix_crc) == live.crc)
     return record;
@@ -172,7 +172,7 @@ bool JournalRing::can_follow_head(const RecordHeader& header) const {
          record_size <= get_free_bytes();
 }
 
-uint32_t JournalRing::compute_and_store_crcs(const Record& record, uint32_t prefix_crc) {
+uint32_t JournalRing::compute_and_store_crcs(const JournalRecord& record, uint32_t prefix_crc) {
   if (!has_sectors(record.header))
     return compute_record_crc(record.header, record.payload, prefix_crc);
   uint32_t crc = prefix_crc;
@@ -184,7 +184,7 @@ uint32_t JournalRing::compute_and_store_crcs(const Record& record, uint32_t pref
   return crc;
 }
 
-void JournalRing::add_live_record(const Record& record, uint32_t prefix_crc) {
+void JournalRing::add_live_record(const JournalRecord& record, uint32_t prefix_crc) {
   live_records_.push_back(
       {.end_offset = record.end.offset, .crc = record.header.crc, .prefix_crc = prefix_crc});
   head_ = record.end;
@@ -202,7 +202,7 @@ bool JournalRing::verify_record(uint64_t offset, const LiveRecord& live) {
         {offset + sizeof(header.crc), sizeof(header) - sizeof(header.crc), live.prefix_crc});
     return false;
   }
-  const Record record = make_record(offset, header);
+  const JournalRecord record = make_record(offset, header);
   if (compute_record_crc(header, record.payload, live.prefix_crc) == live.crc) return true;
   if (!has_sectors(header)) {
     damage_table_.report_damage({record.payload_offset, header.length, live.crc, live.prefix_crc});
@@ -228,7 +228,7 @@ RecordHeader JournalRing::get_header(uint64_t offset) const {
   return header;
 }
 
-Record JournalRing::make_record(uint64_t offset, const RecordHeader& header) const {
+JournalRecord JournalRing::make_record(uint64_t offset, const RecordHeader& header) const {
   const uint32_t payload_size = header.get_payload_size();
   return {.header = header,
           .payload = get_rest_of_lap(offset).subspan(sizeof(header), payload_size),
@@ -246,13 +246,13 @@ void JournalRing::append_padding(Epoch epoch, uint64_t record_size) {
               [](MutableByteSpan /*payload*/) {});
 }
 
-Record JournalRing::link_record(RecordHeader header,
-                                absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
+JournalRecord JournalRing::link_record(RecordHeader header,
+                                       absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
   header.lsn = head_.lsn + 1;
   header.previous_crc = static_cast<uint32_t>(head_.crc);
   // After fill_payload, this load of the header would wait for the payload's cache misses.
   const uint32_t prefix_crc = compute_prefix_crc(header);
-  Record record = make_record(head_.offset, header);
+  JournalRecord record = make_record(head_.offset, header);
   fill_payload(get_rest_of_lap(head_.offset).subspan(sizeof(header), record.payload.size()));
   record.end.crc = record.header.crc = compute_and_store_crcs(record, prefix_crc);
   std::memcpy(get_rest_of_lap(head_.offset).data(), &record.header, sizeof(header));

@@ -54,8 +54,9 @@ class JournalRing {
   // Returns the free bytes that appending a record needs, including padding at the ring's end.
   [[nodiscard]] uint64_t get_append_size(uint64_t payload_size) const;
   // Sets the header's LSN and CRCs. Requires get_append_size() <= get_free_bytes().
-  Record append_record(RecordHeader header, absl::FunctionRef<void(MutableByteSpan)> fill_payload);
-  Record append_record(const RecordHeader& header, ByteSpan payload = {});
+  JournalRecord append_record(RecordHeader header,
+                              absl::FunctionRef<void(MutableByteSpan)> fill_payload);
+  JournalRecord append_record(const RecordHeader& header, ByteSpan payload = {});
   // Moves the head to a block boundary, which always fits.
   void pad_to_block(Epoch epoch);
 
@@ -64,13 +65,13 @@ class JournalRing {
   // Stores bytes of another copy of the journal. Returns false unless the range is free.
   [[nodiscard]] bool store_bytes(uint64_t offset, ByteSpan bytes);
   // Validates the record at the head and makes it live. Bytes are present up to end_offset.
-  std::expected<Record, ChainEnd> extend_chain(uint64_t end_offset);
+  std::expected<JournalRecord, ChainEnd> extend_chain(uint64_t end_offset);
 
   // Stores bytes at the head and makes them live. Changes nothing unless they are the next record.
   [[nodiscard]] bool try_append_copy(ByteSpan bytes);
 
   // Returns a live record, or nullopt if it is damaged. Does not verify the sectors of a write.
-  [[nodiscard]] std::optional<Record> read_record(Lsn lsn) const;
+  [[nodiscard]] std::optional<JournalRecord> read_record(Lsn lsn) const;
 
   // Returns true if every live record that overlaps the range is intact. Otherwise adds the damaged
   // ranges to the damage table.
@@ -90,17 +91,18 @@ class JournalRing {
 
   [[nodiscard]] bool can_follow_head(const RecordHeader& header) const;
   // Also stores the checksum of each sector of a write.
-  uint32_t compute_and_store_crcs(const Record& record, uint32_t prefix_crc);
-  void add_live_record(const Record& record, uint32_t prefix_crc);
+  uint32_t compute_and_store_crcs(const JournalRecord& record, uint32_t prefix_crc);
+  void add_live_record(const JournalRecord& record, uint32_t prefix_crc);
   [[nodiscard]] bool verify_record(uint64_t offset, const LiveRecord& live);
   [[nodiscard]] uint32_t& get_sector_crc(uint64_t offset) const;
   [[nodiscard]] MutableByteSpan get_rest_of_lap(uint64_t offset) const {
     return memory_.subspan(offset % get_capacity());
   }
   [[nodiscard]] RecordHeader get_header(uint64_t offset) const;
-  [[nodiscard]] Record make_record(uint64_t offset, const RecordHeader& header) const;
+  [[nodiscard]] JournalRecord make_record(uint64_t offset, const RecordHeader& header) const;
   void append_padding(Epoch epoch, uint64_t record_size);
-  Record link_record(RecordHeader header, absl::FunctionRef<void(MutableByteSpan)> fill_payload);
+  JournalRecord link_record(RecordHeader header,
+                            absl::FunctionRef<void(MutableByteSpan)> fill_payload);
 
   MutableByteSpan memory_;
   JournalPosition head_;

@@ -61,7 +61,7 @@ struct JournalPosition {
 static_assert(FixedLayout<JournalPosition> && sizeof(JournalPosition) == 32);
 
 // A record in a JournalRing. payload is valid until the record is truncated.
-struct Record {
+struct JournalRecord {
   RecordHeader header;
   ByteSpan payload;
   uint64_t payload_offset;

@@ -37,7 +37,7 @@ Status MoveRunner::resume_abandoned_moves(std::set<uint64_t>& previous_ids, Dura
   std::set<uint64_t> running_ids;
   for (size_t index = 0; index < pools.size(); ++index) {
     if (!listings[index]) continue;
-    for (const proto::Export& move : listings[index]->exports()) {
+    for (const proto::MoveExport& move : listings[index]->exports()) {
       if (move.has_idle_milliseconds() && move.idle_milliseconds() <= kMaxIdleMilliseconds) {
         running_ids.insert(move.move_id());
       } else if (const auto pool = catalog_.find_member_pool(move.destination().pool_name())) {
@@ -69,7 +69,7 @@ Status MoveRunner::complete_move(const Move& move) {
   if (!listing) return forward_error(listing);
   // A move can be reverted after its destination was recorded.
   const PoolLocator& location = progress ? move.destination : move.source;
-  for (const proto::Export& state : listing->exports()) {
+  for (const proto::MoveExport& state : listing->exports()) {
     for (const std::string& name : state.volume_names()) {
       if (Status status = catalog_.record_move(name, location, kDefaultApiTimeout); !status) {
         return status;

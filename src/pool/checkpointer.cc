@@ -70,7 +70,7 @@ Task<> Checkpointer::run_checkpoints() {
 
 Task<> Checkpointer::checkpoint_oldest_generation() {
   PoolState& state = dependencies_.state;
-  const Generation& generation = state.get_generations().front();
+  const JournalGeneration& generation = state.get_generations().front();
   const JournalPosition end = generation.end;
   awaited_commit_offset_ = end.offset;
   handle_commit();
@@ -92,7 +92,7 @@ Task<> Checkpointer::checkpoint_oldest_generation() {
   PAIRSTORE_CHECK(state.release_checkpoint(end));
 }
 
-Task<Result<std::string>> Checkpointer::write_generation(const Generation& generation,
+Task<Result<std::string>> Checkpointer::write_generation(const JournalGeneration& generation,
                                                          bool is_retry) {
   const JournalRing& ring = dependencies_.state.get_ring();
   CheckpointBatch batch = generation.index.make_batch(ring);

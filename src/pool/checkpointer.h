@@ -36,7 +36,7 @@ class Checkpointer {
   Task<> checkpoint_oldest_generation();
   // Returns the sectors of the block that the oldest generation leaves as they are in the store.
   [[nodiscard]] SectorMask find_unwritten_sectors(const BlockWrite& write) const;
-  Task<Result<std::string>> write_generation(const Generation& generation, bool is_retry);
+  Task<Result<std::string>> write_generation(const JournalGeneration& generation, bool is_retry);
   // Removes the data of the blocks that do not match their checksums, so that they are assembled.
   Task<> clear_damaged_blocks(CheckpointBatch& batch);
   // Assembles the batch's blocks that have no data yet, and returns the memory that holds them.

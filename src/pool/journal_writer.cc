@@ -89,7 +89,8 @@ void JournalWriter::append_command_result(const Status& result) {
 }
 
 void JournalWriter::seal_generation() {
-  const Record boundary = ring_.append_record({.epoch = epoch_, .type = RecordType::kBoundary});
+  const JournalRecord boundary =
+      ring_.append_record({.epoch = epoch_, .type = RecordType::kBoundary});
   PAIRSTORE_CHECK(state_.apply_record(boundary));
   replication_.request_commit();
   on_seal_();

@@ -7,13 +7,15 @@ namespace pairstore {
 
 inline constexpr uint32_t kMoveProtocolVersion = 2;
 
-inline bool has_ended(const proto::Export& move) {
-  return move.state() == proto::Export::FINISHED || move.state() == proto::Export::CANCELLED;
+inline bool has_ended(const proto::MoveExport& move) {
+  return move.state() == proto::MoveExport::FINISHED ||
+         move.state() == proto::MoveExport::CANCELLED;
 }
 
 // True if the volumes have left the source's catalog, and the move has not ended.
-inline bool is_in_cutover(const proto::Export& move) {
-  return move.state() == proto::Export::COMMITTED || move.state() == proto::Export::IN_DOUBT;
+inline bool is_in_cutover(const proto::MoveExport& move) {
+  return move.state() == proto::MoveExport::COMMITTED ||
+         move.state() == proto::MoveExport::IN_DOUBT;
 }
 
 }  // namespace pairstore

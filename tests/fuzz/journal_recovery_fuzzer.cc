@@ -38,7 +38,7 @@ void replay_and_checkpoint(PoolState& state) {
   for (Lsn lsn = kCheckpoint.lsn + 1; lsn <= ring.get_head().lsn; ++lsn) {
     if (!replayer.replay_record(ring.read_record(lsn).value())) return;
   }
-  for (const Generation& generation : state.get_generations()) {
+  for (const JournalGeneration& generation : state.get_generations()) {
     const CheckpointBatch batch = generation.index.make_batch(ring);
     for (const BlockWrite& write : batch.writes) {
       // Lets AddressSanitizer check the pointer.

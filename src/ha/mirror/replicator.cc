@@ -10,7 +10,7 @@ constexpr uint64_t kCatchUpAllowanceBytes = kMiB;
 
 void report_committed_requests(const NodeContext& node, Lsn previous_lsn, Lsn last_lsn) {
   for (Lsn lsn = previous_lsn + 1; lsn <= last_lsn; ++lsn) {
-    const std::optional<Record> record = node.replica.get_ring().read_record(lsn);
+    const std::optional<JournalRecord> record = node.replica.get_ring().read_record(lsn);
     if (!record) continue;
     report_committed_request({.pool_name = node.pool.get_pool().name,
                               .client_id = record->header.client_id,

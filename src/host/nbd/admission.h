@@ -18,7 +18,7 @@ class Admission {
 
   [[nodiscard]] bool can_admit(size_t export_index, uint64_t connection_bytes,
                                uint64_t request_bytes) const {
-    const Export& volume = exports_[export_index];
+    const ExportBudget& volume = exports_[export_index];
     return volume.block_count == 0 && connection_bytes < limits_.connection_memory_bytes &&
            (has_memory(volume) ||
             connection_bytes + request_bytes <= limits_.guaranteed_memory_bytes);
@@ -26,7 +26,7 @@ class Admission {
 
   // The memory that one connection uses has changed from old_bytes to new_bytes.
   void update_memory_use(size_t export_index, uint64_t old_bytes, uint64_t new_bytes) {
-    Export& volume = exports_[export_index];
+    ExportBudget& volume = exports_[export_index];
     const bool was_full = is_full();
     const bool had_memory = has_memory(volume);
     total_bytes_ = total_bytes_ - old_bytes + new_bytes;
@@ -49,21 +49,21 @@ class Admission {
   Condition& get_condition() { return condition_; }
 
  private:
-  struct Export {
+  struct ExportBudget {
     uint64_t memory_bytes = 0;
     size_t block_count = 0;
     size_t client_count = 0;
   };
 
   [[nodiscard]] bool is_full() const { return total_bytes_ >= limits_.total_memory_bytes; }
-  [[nodiscard]] bool has_memory(const Export& volume) const {
+  [[nodiscard]] bool has_memory(const ExportBudget& volume) const {
     return !is_full() || volume.memory_bytes < export_share_bytes_;
   }
 
   NbdLimits limits_;
   uint64_t export_share_bytes_;
   uint64_t total_bytes_ = 0;
-  std::vector<Export> exports_;
+  std::vector<ExportBudget> exports_;
   Condition condition_;
 };
 

@@ -5,20 +5,20 @@
 namespace pairstore {
 namespace {
 
-using proto::Export;
 using proto::MoveCommand;
+using proto::MoveExport;
 
 // An export that was committed without preparation is of protocol version 1, under which an
 // activation leaves no record.
-bool is_activated(const Export& state, const proto::MoveQueryResult& destination) {
+bool is_activated(const MoveExport& state, const proto::MoveQueryResult& destination) {
   if (destination.imports().empty()) return !state.is_prepared();
   return destination.imports(0).state() == proto::Import::ACTIVATED;
 }
 
 }  // namespace
 
-Task<Result<bool>> resolve_cutover(MoveContext& context, const Export& state) {
-  const bool is_in_doubt = state.state() == Export::IN_DOUBT;
+Task<Result<bool>> resolve_cutover(MoveContext& context, const MoveExport& state) {
+  const bool is_in_doubt = state.state() == MoveExport::IN_DOUBT;
   MoveCommand command;
   if (is_in_doubt) {
     // A host that had learned of the lost commit may still try to activate the import.
@@ -53,7 +53,7 @@ Task<Status> finish_export(MoveContext& context) {
   const auto destination = co_await destination_checkpoint;
   if (!source) co_return forward_error(source);
   if (!destination) co_return forward_error(destination);
-  if (source->exports().empty() || source->exports(0).state() == Export::FINISHED) {
+  if (source->exports().empty() || source->exports(0).state() == MoveExport::FINISHED) {
     co_return Status();
   }
   if (!is_activated(source->exports(0), *destination)) {

@@ -8,7 +8,7 @@ namespace pairstore {
 
 // For an export that is COMMITTED or IN_DOUBT. Returns true once the destination serves the
 // volumes, and false if it never will and the source has them again.
-Task<Result<bool>> resolve_cutover(MoveContext& context, const proto::Export& state);
+Task<Result<bool>> resolve_cutover(MoveContext& context, const proto::MoveExport& state);
 
 // Deletes the source's copy. Fails with kUnavailable if the destination has lost the activation.
 Task<Status> finish_export(MoveContext& context);

@@ -13,8 +13,8 @@
 namespace pairstore {
 namespace {
 
-using proto::Export;
 using proto::MoveCommand;
+using proto::MoveExport;
 
 constexpr Duration kReportInterval = std::chrono::milliseconds(250);
 
@@ -27,14 +27,14 @@ Status check_pool_version(const PoolLocator& pool, const proto::MoveQueryResult&
 }
 
 // True if the pool still has to clean up after another move of one of the volumes.
-bool has_ending_move(const proto::MoveQueryResult& listing, const Export& state) {
+bool has_ending_move(const proto::MoveQueryResult& listing, const MoveExport& state) {
   const auto has_common_name = [&state](const auto& other) {
     return other.move_id() != state.move_id() &&
            absl::c_find_first_of(other.volume_names(), state.volume_names()) !=
                other.volume_names().end();
   };
   return absl::c_any_of(listing.imports(), has_common_name) ||
-         absl::c_any_of(listing.exports(), [&has_common_name](const Export& other) {
+         absl::c_any_of(listing.exports(), [&has_common_name](const MoveExport& other) {
            return is_in_cutover(other) && has_common_name(other);
          });
 }
@@ -51,15 +51,15 @@ class Mover {
   Mover(Runtime& runtime, const Move& move) : context_(runtime, move) {}
 
   Task<Result<proto::MoveProgress>> complete_move() {
-    Result<Export> state = co_await read_export();
-    if (state && state->state() == Export::COPYING) {
+    Result<MoveExport> state = co_await read_export();
+    if (state && state->state() == MoveExport::COPYING) {
       const Status status = co_await copy_or_cancel(*state);
       if (status) {
-        state->set_state(Export::COMMITTED);
+        state->set_state(MoveExport::COMMITTED);
         state->set_is_prepared(true);
       } else {
         state = co_await read_export();
-        if (state && state->state() == Export::COPYING) co_return forward_error(status);
+        if (state && state->state() == MoveExport::COPYING) co_return forward_error(status);
       }
     }
     if (state && is_in_cutover(*state)) {
@@ -69,7 +69,7 @@ class Mover {
       state = co_await read_export();
     }
     if (!state) co_return forward_error(state);
-    if (state->state() == Export::FINISHED) co_return state->progress();
+    if (state->state() == MoveExport::FINISHED) co_return state->progress();
 
     const Status status = co_await discard_import(context_);
     if (!status) co_return forward_error(status);
@@ -79,7 +79,7 @@ class Mover {
   Task<> close_sessions() { return context_.close_sessions(); }
 
  private:
-  Task<Result<Export>> read_export() {
+  Task<Result<MoveExport>> read_export() {
     const auto listing = co_await context_.source.send_query(make_list_moves_query());
     if (!listing) co_return forward_error(listing);
     const Status status = check_pool_version(context_.move.source, *listing);
@@ -87,14 +87,14 @@ class Mover {
     if (!listing->exports().empty()) co_return listing->exports(0);
     // The source keeps a prepared move until it has ended, so an import that is not activated can
     // only be of a move that was cancelled or rolled back.
-    Export forgotten;
-    forgotten.set_state(Export::CANCELLED);
+    MoveExport forgotten;
+    forgotten.set_state(MoveExport::CANCELLED);
     forgotten.set_cancel_reason("the source pool has no record of the move");
     co_return forgotten;
   }
 
   // Succeeds if it has committed. Cancels the move after an error that a retry would repeat.
-  Task<Status> copy_or_cancel(const Export& state) {
+  Task<Status> copy_or_cancel(const MoveExport& state) {
     round_ = state.round();
     context_.progress.set_copied_bytes(state.progress().copied_bytes());
     context_.progress.set_total_bytes(state.progress().total_bytes());
@@ -115,7 +115,7 @@ class Mover {
     co_return cancellation ? status : cancellation;
   }
 
-  Task<Status> wait_for_destination(const Export& state) {
+  Task<Status> wait_for_destination(const MoveExport& state) {
     const TimePoint deadline = context_.clock.get_time() + MoveEndpoint::kRequestTimeout;
     PoolClient& destination = context_.destination.get_client();
     while (true) {
@@ -129,7 +129,7 @@ class Mover {
   }
 
   // Fails with kNotFound if another round is needed.
-  Task<Status> run_round(const Export& state) {
+  Task<Status> run_round(const MoveExport& state) {
     const TimePoint start_time = context_.clock.get_time();
     const uint64_t initial_bytes = context_.progress.copied_bytes();
     Status status = co_await start_round(state);
@@ -154,7 +154,7 @@ class Mover {
 
   // Fences the earlier rounds in the source before the destination, so that none of them can commit
   // once this one changes an image.
-  Task<Status> start_round(const Export& state) {
+  Task<Status> start_round(const MoveExport& state) {
     context_.destination.set_round(0);
     const Result<ImageMap> images = co_await list_images(context_.destination);
     if (!images) co_return forward_error(images);
@@ -248,8 +248,9 @@ Task<Result<Move>> begin_move(Runtime& runtime, MoveRequest request) {
   MoveEndpoint source(runtime, move.source, move.id);
   const auto listing = co_await source.get_client().query_move(make_list_moves_query());
   if (!listing) co_return forward_error(listing);
-  for (const Export& existing : listing->exports()) {
-    if (existing.state() == Export::COPYING && std::ranges::equal(existing.volume_names(), names) &&
+  for (const MoveExport& existing : listing->exports()) {
+    if (existing.state() == MoveExport::COPYING &&
+        std::ranges::equal(existing.volume_names(), names) &&
         existing.destination().pool_name() == destination_name) {
       move.id = existing.move_id();
       co_return move;

@@ -10,20 +10,20 @@
 namespace pairstore {
 namespace {
 
-using proto::Export;
+using proto::MoveExport;
 
 struct LocatedMove {
   PoolLocator source;
-  Export state;
+  MoveExport state;
 };
 
-Json describe_move(const PoolLocator& source, const Export& move) {
+Json describe_move(const PoolLocator& source, const MoveExport& move) {
   const proto::MoveProgress& progress = move.progress();
   return {{"id", fmt::format("{:016x}-{}", move.move_id(), source.get_pool().name)},
           {"volumes", std::vector(move.volume_names().begin(), move.volume_names().end())},
           {"source", source.get_pool().name},
           {"destination", move.destination().pool_name()},
-          {"state", absl::AsciiStrToLower(Export::State_Name(move.state()))},
+          {"state", absl::AsciiStrToLower(MoveExport::State_Name(move.state()))},
           {"prepared", move.is_prepared()},
           {"round", move.round()},
           {"copied_bytes", progress.copied_bytes()},
@@ -80,8 +80,8 @@ Result<PoolLocator> choose_destination(Manager& manager, const MoveRequest& move
       manager.pools.query_moves({move.source}, make_list_moves_query(), timeout).front();
   if (!listing) return forward_error(listing);
   std::string expected_pool_name = move.source.get_pool().name;
-  for (const Export& other : listing->exports()) {
-    if (other.state() == Export::COPYING &&
+  for (const MoveExport& other : listing->exports()) {
+    if (other.state() == MoveExport::COPYING &&
         absl::c_linear_search(other.volume_names(), move.volume_names.front())) {
       expected_pool_name = other.destination().pool_name();
     }
@@ -129,7 +129,7 @@ Result<ApiResponse> list_moves(Manager& manager, const ApiRequest& request) {
       response["errors"].push_back(listings[index].error().message);
       continue;
     }
-    for (const Export& move : listings[index]->exports()) {
+    for (const MoveExport& move : listings[index]->exports()) {
       response["moves"].push_back(describe_move(pools[index], move));
     }
   }
@@ -140,7 +140,7 @@ Result<ApiResponse> show_move(Manager& manager, const ApiRequest& request) {
   return make_move_response(fetch_requested_move(manager, request));
 }
 
-Status check_destination_is_lost(Manager& manager, const Export& state, Duration timeout) {
+Status check_destination_is_lost(Manager& manager, const MoveExport& state, Duration timeout) {
   const std::string& name = state.destination().pool_name();
   if (!state.is_prepared()) {
     return make_error(ErrorCode::kFailedPrecondition,

@@ -23,7 +23,7 @@ Status AccessControl::load(const proto::AccessState& state) {
 }
 
 void AccessControl::load_legacy_sessions(const proto::PoolMetadata& metadata) {
-  for (const proto::PoolMetadata::Session& session : metadata.sessions()) {
+  for (const proto::PoolMetadata::HostSession& session : metadata.sessions()) {
     proto::OpenSession request;
     request.set_instance_name(session.instance_name());
     request.set_credential_id(session.credential_id());
@@ -263,7 +263,7 @@ void AccessControl::upgrade_writers() {
   // Release 0.1.0 recorded no writers of a shared volume, but a gateway's session names its volume.
   proto::PoolMetadata metadata;
   sessions_.save(metadata);
-  for (const proto::PoolMetadata::Session& session : metadata.sessions()) {
+  for (const proto::PoolMetadata::HostSession& session : metadata.sessions()) {
     const Volume* volume =
         catalog_.find_by_name(parse_gateway_volume_name(session.instance_name()));
     if (volume == nullptr || session.is_fenced() || !claims_.is_shared(volume->id())) continue;
@@ -341,7 +341,7 @@ WriterSession AccessControl::get_writer(ClientId client_id, const SessionOwner& 
                        .first_client_id = owner.first_client_id};
   if (owner.credential_id == kAdministratorCredentialId && catalog_.has_lifetime() &&
       !is_mutation_enabled("writer-origin")) {
-    const proto::AccessState::Session& session = writer_sessions_.get_session(client_id);
+    const proto::AccessState::HostSession& session = writer_sessions_.get_session(client_id);
     if (!session.writer_name().empty()) writer.name = session.writer_name();
     writer.peer_address = session.peer_address();
   }

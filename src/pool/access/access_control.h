@@ -20,7 +20,7 @@ struct MappingOptions {
 // Which host may read and write which volume. It changes only through journal records.
 class AccessControl {
  public:
-  AccessControl(const VolumeCatalog& catalog, SessionTable& sessions)
+  AccessControl(const VolumeCatalog& catalog, HostSessionTable& sessions)
       : catalog_(catalog), sessions_(sessions) {}
 
   Status load(const proto::AccessState& state);
@@ -113,7 +113,7 @@ class AccessControl {
   void remove_mapping(VolumeId volume_id, const std::string& host_name);
 
   const VolumeCatalog& catalog_;
-  SessionTable& sessions_;
+  HostSessionTable& sessions_;
   HostTable hosts_;
   WriterClaims claims_{catalog_, sessions_};
   WriterSessions writer_sessions_;

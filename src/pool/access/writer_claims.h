@@ -46,7 +46,7 @@ inline bool is_fenced_client(const proto::VolumeAccess::Fence& fence, const Writ
 // gave.
 class WriterClaims {
  public:
-  WriterClaims(const VolumeCatalog& catalog, const SessionTable& sessions)
+  WriterClaims(const VolumeCatalog& catalog, const HostSessionTable& sessions)
       : catalog_(catalog), sessions_(sessions) {}
 
   void load_volume(VolumeId volume_id, const proto::VolumeAccess& access);
@@ -133,7 +133,7 @@ class WriterClaims {
                        const WriterSession& successor);
 
   const VolumeCatalog& catalog_;
-  const SessionTable& sessions_;
+  const HostSessionTable& sessions_;
   absl::flat_hash_map<VolumeId, Claim> claims_;
   absl::btree_set<std::pair<ClientId, VolumeId>> volumes_by_client_;
 };

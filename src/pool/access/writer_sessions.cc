@@ -15,9 +15,10 @@ void WriterSessions::save(proto::AccessState& state) const {
   for (const auto& [client_id, session] : sessions_) *state.add_sessions() = session;
 }
 
-const proto::AccessState::Session& WriterSessions::get_session(ClientId client_id) const {
+const proto::AccessState::HostSession& WriterSessions::get_session(ClientId client_id) const {
   const auto entry = sessions_.find(client_id);
-  return entry == sessions_.end() ? proto::AccessState::Session::default_instance() : entry->second;
+  return entry == sessions_.end() ? proto::AccessState::HostSession::default_instance()
+                                  : entry->second;
 }
 
 Status WriterSessions::check_write(ClientId client_id, uint64_t sequence_number) const {
@@ -33,7 +34,7 @@ Status WriterSessions::check_write(ClientId client_id, uint64_t sequence_number)
 }
 
 void WriterSessions::add_session(ClientId client_id, const proto::OpenSession& request) {
-  proto::AccessState::Session session;
+  proto::AccessState::HostSession session;
   if (request.credential_id() == kAdministratorCredentialId) {
     const std::string name = derive_writer_name(request);
     if (name != kAdministratorHostName) session.set_writer_name(name);

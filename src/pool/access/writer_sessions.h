@@ -20,7 +20,7 @@ class WriterSessions {
   void save(proto::AccessState& state) const;
 
   // Returns the default instance if the session has no attribute.
-  [[nodiscard]] const proto::AccessState::Session& get_session(ClientId client_id) const;
+  [[nodiscard]] const proto::AccessState::HostSession& get_session(ClientId client_id) const;
   // Fails with kWritesSuspended.
   [[nodiscard]] Status check_write(ClientId client_id, uint64_t sequence_number) const;
 
@@ -32,7 +32,7 @@ class WriterSessions {
   void resume_writes(ClientId client_id, uint64_t sequence_number);
 
  private:
-  absl::btree_map<ClientId, proto::AccessState::Session> sessions_;
+  absl::btree_map<ClientId, proto::AccessState::HostSession> sessions_;
 };
 
 }  // namespace pairstore

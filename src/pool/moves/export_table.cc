@@ -11,8 +11,8 @@
 namespace pairstore {
 namespace {
 
-using proto::Export;
 using proto::MoveCommand;
+using proto::MoveExport;
 using proto::MoveItem;
 
 // The limits on volumes and items keep every command of a move below kMaxCommandSize.
@@ -40,7 +40,7 @@ MoveItem make_item(const Volume& volume, const AccessControl& access) {
   return item;
 }
 
-size_t count_tombstones(const Export& move) {
+size_t count_tombstones(const MoveExport& move) {
   return has_ended(move) ? std::max(move.source_ids_size(), move.volume_names_size()) : 0;
 }
 
@@ -74,7 +74,7 @@ Status check_mover_version(const MoveCommand& command) {
 
 void ExportTable::load(const proto::PoolMetadata& metadata) {
   exports_.assign(metadata.exports().begin(), metadata.exports().end());
-  for (const Export& move : exports_) {
+  for (const MoveExport& move : exports_) {
     catalog_.set_moved(move.source_ids(), true);
     if (!move.retained_items().empty()) set_names_reserved(move, true);
   }
@@ -88,18 +88,18 @@ void ExportTable::save(proto::PoolMetadata& metadata) const {
   metadata.mutable_moves()->set_data_generation(data_generation_);
 }
 
-const Export* ExportTable::find_export(uint64_t move_id) const {
-  const auto move = std::ranges::find(exports_, move_id, &Export::move_id);
+const MoveExport* ExportTable::find_export(uint64_t move_id) const {
+  const auto move = std::ranges::find(exports_, move_id, &MoveExport::move_id);
   return move == exports_.end() ? nullptr : &*move;
 }
 
 Status ExportTable::check_round(uint64_t move_id, uint64_t round) const {
-  const Export* move = find_export(move_id);
-  if (move != nullptr && move->state() == Export::COPYING && move->round() == round) return {};
+  const MoveExport* move = find_export(move_id);
+  if (move != nullptr && move->state() == MoveExport::COPYING && move->round() == round) return {};
   return make_error(ErrorCode::kStaleRequest, "move {:016x} is not in round {}", move_id, round);
 }
 
-std::vector<MoveItem> ExportTable::list_items(const Export& move) const {
+std::vector<MoveItem> ExportTable::list_items(const MoveExport& move) const {
   std::vector<MoveItem> items(move.temporary_snapshots().begin(), move.temporary_snapshots().end());
   for (const Volume* volume : list_volumes(move)) {
     items.emplace_back(make_item(*volume, access_)).mutable_access()->clear_writer_client_ids();
@@ -111,9 +111,10 @@ std::vector<MoveItem> ExportTable::list_items(const Export& move) const {
 Result<proto::MoveQueryResult::Redirect> ExportTable::get_redirect(VolumeId volume_id,
                                                                    ClientId client_id,
                                                                    bool is_incoming) const {
-  const Export& move = *std::ranges::find_if(exports_, [volume_id](const Export& candidate) {
-    return absl::c_linear_search(candidate.source_ids(), volume_id);
-  });
+  const MoveExport& move =
+      *std::ranges::find_if(exports_, [volume_id](const MoveExport& candidate) {
+        return absl::c_linear_search(candidate.source_ids(), volume_id);
+      });
   const auto index =
       static_cast<int>(absl::c_find(move.source_ids(), volume_id) - move.source_ids().begin());
   const proto::VolumeAccess& access = move.source_access(index);
@@ -137,7 +138,7 @@ bool ExportTable::accepts_command(const MoveCommand& command) {
 
 ExportTable::Operations ExportTable::apply_command(const MoveCommand& command) {
   if (command.has_begin_export()) return begin_export(command);
-  const auto move = std::ranges::find(exports_, command.move_id(), &Export::move_id);
+  const auto move = std::ranges::find(exports_, command.move_id(), &MoveExport::move_id);
   if (move == exports_.end()) {
     return make_error(ErrorCode::kStaleRequest, "move {:016x} is unknown", command.move_id());
   }
@@ -163,8 +164,8 @@ ExportTable::Operations ExportTable::begin_export(const MoveCommand& command) {
     return make_error(ErrorCode::kAlreadyExists, "move {:016x} exists", command.move_id());
   }
   const MoveCommand::BeginExport& request = command.begin_export();
-  for (const Export& other : exports_) {
-    if (other.state() != Export::COPYING) continue;
+  for (const MoveExport& other : exports_) {
+    if (other.state() != MoveExport::COPYING) continue;
     const auto name = absl::c_find_first_of(request.volume_names(), other.volume_names());
     if (name == request.volume_names().end()) continue;
     return make_error(ErrorCode::kFailedPrecondition,
@@ -172,7 +173,7 @@ ExportTable::Operations ExportTable::begin_export(const MoveCommand& command) {
                       "'pairstore move cancel {0}'",
                       *name, other.destination().pool_name());
   }
-  Export move;
+  MoveExport move;
   move.set_move_id(command.move_id());
   *move.mutable_volume_names() = request.volume_names();
   *move.mutable_destination() = request.destination();
@@ -187,7 +188,7 @@ ExportTable::Operations ExportTable::begin_export(const MoveCommand& command) {
   return {};
 }
 
-ExportTable::Operations ExportTable::start_round(Export& move, const MoveCommand& command) {
+ExportTable::Operations ExportTable::start_round(MoveExport& move, const MoveCommand& command) {
   Status status = check_movable(move, command);
   if (status) status = catalog_.check_hidden_volume_count(move.volume_names_size());
   if (!status) return forward_error(status);
@@ -204,7 +205,7 @@ ExportTable::Operations ExportTable::start_round(Export& move, const MoveCommand
   return operations;
 }
 
-ExportTable::Operations ExportTable::commit_export(Export& move, const MoveCommand& command) {
+ExportTable::Operations ExportTable::commit_export(MoveExport& move, const MoveCommand& command) {
   const MoveCommand::CommitExport& commit = command.commit_export();
   const std::vector<const Volume*> volumes = list_volumes(move);
   if (std::ssize(volumes) != commit.destination_ids_size()) {
@@ -227,7 +228,7 @@ ExportTable::Operations ExportTable::commit_export(Export& move, const MoveComma
   catalog_.set_moved(move.source_ids(), true);
   *move.mutable_destination_ids() = commit.destination_ids();
   move.set_destination_client_id(commit.destination_client_id());
-  move.set_state(Export::COMMITTED);
+  move.set_state(MoveExport::COMMITTED);
   return operations;
 }
 
@@ -242,12 +243,12 @@ ExportTable::Operations ExportTable::finish_export(ExportHandle move, const Move
     operations.push_back({.target_id = item.id(), .source_id = 0});
   }
   *move->mutable_progress() = command.finish_export();
-  end_export(move, Export::FINISHED);
+  end_export(move, MoveExport::FINISHED);
   return operations;
 }
 
 ExportTable::Operations ExportTable::cancel_export(ExportHandle move, const MoveCommand& command) {
-  if (move->state() == Export::CANCELLED) return {};
+  if (move->state() == MoveExport::CANCELLED) return {};
   if (command.round() == 0 && is_in_cutover(*move) && move->is_prepared()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the volumes may already be in pool {}; the move ends by itself once a "
@@ -255,7 +256,7 @@ ExportTable::Operations ExportTable::cancel_export(ExportHandle move, const Move
                       "is lost for good",
                       move->destination().pool_name());
   }
-  if (command.round() == 0 && move->state() != Export::COPYING) {
+  if (command.round() == 0 && move->state() != MoveExport::COPYING) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the volumes are already in pool {}; move them back instead",
                       move->destination().pool_name());
@@ -266,7 +267,7 @@ ExportTable::Operations ExportTable::cancel_export(ExportHandle move, const Move
   }
   std::vector<VolumeOperation> operations = delete_temporary_snapshots(*move, {});
   move->set_cancel_reason(command.cancel_export().reason().substr(0, kMaxCancelReasonSize));
-  end_export(move, Export::CANCELLED);
+  end_export(move, MoveExport::CANCELLED);
   return operations;
 }
 
@@ -288,7 +289,7 @@ void ExportTable::revert_export(ExportHandle move, const std::string& reason) {
   move->clear_content_ids();
   move->clear_destination_ids();
   move->set_cancel_reason(reason.substr(0, kMaxCancelReasonSize));
-  end_export(move, Export::CANCELLED);
+  end_export(move, MoveExport::CANCELLED);
 }
 
 // The images of a copying move may have data that this pool has lost, under IDs that it will reuse.
@@ -297,7 +298,7 @@ std::vector<VolumeOperation> ExportTable::record_rollback(uint64_t data_generati
   pinned_hosts_.pin_all_hosts();
   std::vector<ExportHandle> copying_moves;
   for (auto move = exports_.begin(); move != exports_.end(); ++move) {
-    if (move->state() == Export::COPYING) copying_moves.push_back(move);
+    if (move->state() == MoveExport::COPYING) copying_moves.push_back(move);
   }
   std::vector<VolumeOperation> operations;
   for (const auto move : copying_moves) {
@@ -305,16 +306,16 @@ std::vector<VolumeOperation> ExportTable::record_rollback(uint64_t data_generati
     if (move->is_prepared() && !is_mutation_enabled("move-doubt")) {
       record_probe("move.in_doubt");
       retain_volumes(*move);
-      move->set_state(Export::IN_DOUBT);
+      move->set_state(MoveExport::IN_DOUBT);
     } else {
       move->set_cancel_reason("the source pool was rolled back; check the data and move it again");
-      end_export(move, Export::CANCELLED);
+      end_export(move, MoveExport::CANCELLED);
     }
   }
   return operations;
 }
 
-void ExportTable::retain_volumes(Export& move) {
+void ExportTable::retain_volumes(MoveExport& move) {
   for (const Volume* volume : list_volumes(move)) {
     const VolumeId volume_id = volume->id();
     *move.add_retained_items() = make_item(*volume, access_);
@@ -324,12 +325,12 @@ void ExportTable::retain_volumes(Export& move) {
   if (!move.retained_items().empty()) set_names_reserved(move, true);
 }
 
-void ExportTable::set_names_reserved(const Export& move, bool is_reserved) {
+void ExportTable::set_names_reserved(const MoveExport& move, bool is_reserved) {
   for (const std::string& name : move.volume_names()) catalog_.set_name_reserved(name, is_reserved);
 }
 
 std::vector<VolumeOperation> ExportTable::delete_temporary_snapshots(
-    Export& move, const VolumeIdList& retained_ids) {
+    MoveExport& move, const VolumeIdList& retained_ids) {
   std::vector<VolumeOperation> operations;
   for (const MoveItem& snapshot : std::exchange(*move.mutable_temporary_snapshots(), {})) {
     if (absl::c_linear_search(retained_ids, snapshot.id())) {
@@ -341,11 +342,11 @@ std::vector<VolumeOperation> ExportTable::delete_temporary_snapshots(
   return operations;
 }
 
-void ExportTable::end_export(ExportHandle move, Export::State state) {
+void ExportTable::end_export(ExportHandle move, MoveExport::State state) {
   move->set_state(state);
   exports_.splice(exports_.end(), exports_, move);
   size_t tombstone_count = 0;
-  for (const Export& other : exports_) tombstone_count += count_tombstones(other);
+  for (const MoveExport& other : exports_) tombstone_count += count_tombstones(other);
   while (tombstone_count > kMaxTombstoneCount) {
     const auto oldest = std::ranges::find_if(exports_, has_ended);
     tombstone_count -= count_tombstones(*oldest);
@@ -354,7 +355,7 @@ void ExportTable::end_export(ExportHandle move, Export::State state) {
   }
 }
 
-std::vector<const Volume*> ExportTable::list_volumes(const Export& move) const {
+std::vector<const Volume*> ExportTable::list_volumes(const MoveExport& move) const {
   std::vector<const Volume*> volumes;
   for (const std::string& name : move.volume_names()) {
     for (const Volume& volume : catalog_.select_volumes(name + kSnapshotSeparator)) {
@@ -365,7 +366,7 @@ std::vector<const Volume*> ExportTable::list_volumes(const Export& move) const {
   return volumes;
 }
 
-Status ExportTable::check_movable(const Export& move, const MoveCommand& command) const {
+Status ExportTable::check_movable(const MoveExport& move, const MoveCommand& command) const {
   const std::vector<const Volume*> volumes = list_volumes(move);
   for (const Volume* volume : volumes) {
     Status status = access_.check_movable(*volume);

@@ -17,15 +17,15 @@ class ExportTable {
   void load(const proto::PoolMetadata& metadata);
   void save(proto::PoolMetadata& metadata) const;
 
-  [[nodiscard]] const std::list<proto::Export>& get_exports() const { return exports_; }
+  [[nodiscard]] const std::list<proto::MoveExport>& get_exports() const { return exports_; }
   [[nodiscard]] PinnedHosts& get_pinned_hosts() { return pinned_hosts_; }
   // Returns the argument of the last record_rollback(), or 0.
   [[nodiscard]] uint64_t get_data_generation() const { return data_generation_; }
-  [[nodiscard]] const proto::Export* find_export(uint64_t move_id) const;
+  [[nodiscard]] const proto::MoveExport* find_export(uint64_t move_id) const;
   // Fails with kStaleRequest unless the move is copying and in that round.
   [[nodiscard]] Status check_round(uint64_t move_id, uint64_t round) const;
   // Returns the move's volumes and their snapshots of both kinds, in ascending order of ID.
-  [[nodiscard]] std::vector<proto::MoveItem> list_items(const proto::Export& move) const;
+  [[nodiscard]] std::vector<proto::MoveItem> list_items(const proto::MoveExport& move) const;
   // Requires a moved volume and an open session. Fails if the client may not follow the volume.
   [[nodiscard]] Result<proto::MoveQueryResult::Redirect> get_redirect(VolumeId volume_id,
                                                                       ClientId client_id,
@@ -40,29 +40,29 @@ class ExportTable {
 
  private:
   using Operations = VolumeCatalog::Operations;
-  using ExportHandle = std::list<proto::Export>::iterator;
+  using ExportHandle = std::list<proto::MoveExport>::iterator;
 
   Operations begin_export(const proto::MoveCommand& command);
-  Operations start_round(proto::Export& move, const proto::MoveCommand& command);
-  Operations commit_export(proto::Export& move, const proto::MoveCommand& command);
+  Operations start_round(proto::MoveExport& move, const proto::MoveCommand& command);
+  Operations commit_export(proto::MoveExport& move, const proto::MoveCommand& command);
   Operations finish_export(ExportHandle move, const proto::MoveCommand& command);
   Operations cancel_export(ExportHandle move, const proto::MoveCommand& command);
   void revert_export(ExportHandle move, const std::string& reason);
   // Removes the move's volumes and snapshots from the catalog, but not from the store.
-  void retain_volumes(proto::Export& move);
-  void set_names_reserved(const proto::Export& move, bool is_reserved);
-  std::vector<VolumeOperation> delete_temporary_snapshots(proto::Export& move,
+  void retain_volumes(proto::MoveExport& move);
+  void set_names_reserved(const proto::MoveExport& move, bool is_reserved);
+  std::vector<VolumeOperation> delete_temporary_snapshots(proto::MoveExport& move,
                                                           const VolumeIdList& retained_ids);
-  void end_export(ExportHandle move, proto::Export::State state);
-  [[nodiscard]] std::vector<const Volume*> list_volumes(const proto::Export& move) const;
-  [[nodiscard]] Status check_movable(const proto::Export& move,
+  void end_export(ExportHandle move, proto::MoveExport::State state);
+  [[nodiscard]] std::vector<const Volume*> list_volumes(const proto::MoveExport& move) const;
+  [[nodiscard]] Status check_movable(const proto::MoveExport& move,
                                      const proto::MoveCommand& command) const;
 
   VolumeCatalog& catalog_;
   AccessControl& access_;
   PinnedHosts pinned_hosts_;
   uint64_t data_generation_ = 0;
-  std::list<proto::Export> exports_;  // Those that have ended are in the order of their ends.
+  std::list<proto::MoveExport> exports_;  // Those that have ended are in the order of their ends.
 };
 
 // Fails for a mover that deletes the source's data before the destination has checkpointed it.

@@ -112,9 +112,9 @@ Result<MoveQueryResult> ExportTracker::answer_query(const proto::MoveQuery& quer
   return read_write_log(tracked.round, query.read_write_log().position());
 }
 
-void ExportTracker::add_progress(proto::Export& move) const {
+void ExportTracker::add_progress(proto::MoveExport& move) const {
   const auto entry = tracked_exports_.find(move.move_id());
-  if (move.state() != proto::Export::COPYING || entry == tracked_exports_.end()) return;
+  if (move.state() != proto::MoveExport::COPYING || entry == tracked_exports_.end()) return;
   *move.mutable_progress() = entry->second.progress;
   move.set_idle_milliseconds((clock_.get_time() - entry->second.report_time) /
                              std::chrono::milliseconds(1));

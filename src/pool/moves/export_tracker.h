@@ -28,7 +28,7 @@ class ExportTracker {
   // For list_items, read_write_log and report_progress. Requires the export's current round.
   Result<proto::MoveQueryResult> answer_query(const proto::MoveQuery& query);
   // Sets the members of move that are not stored.
-  void add_progress(proto::Export& move) const;
+  void add_progress(proto::MoveExport& move) const;
 
  private:
   struct LoggedWrite {

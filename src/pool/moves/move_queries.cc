@@ -11,9 +11,10 @@ using proto::MoveQueryResult;
 
 // Requires a snapshot, which no record changes after the one that creates it.
 bool is_checkpointed(const PoolState& state, VolumeId snapshot_id) {
-  return std::ranges::all_of(state.get_generations(), [snapshot_id](const Generation& generation) {
-    return generation.index.get_source_volume(snapshot_id) == snapshot_id;
-  });
+  return std::ranges::all_of(
+      state.get_generations(), [snapshot_id](const JournalGeneration& generation) {
+        return generation.index.get_source_volume(snapshot_id) == snapshot_id;
+      });
 }
 
 void add_ranges(const std::vector<BlockRange>& ranges, uint64_t volume_size,
@@ -69,9 +70,9 @@ Task<MoveQueryHandler::QueryResult> MoveQueryHandler::answer_query(RequestContex
 
 MoveQueryResult MoveQueryHandler::list_moves(uint64_t move_id) const {
   MoveQueryResult result;
-  for (const proto::Export& move : dependencies_.state.get_exports().get_exports()) {
+  for (const proto::MoveExport& move : dependencies_.state.get_exports().get_exports()) {
     if (move_id == 0 ? has_ended(move) : move.move_id() != move_id) continue;
-    proto::Export& entry = *result.add_exports() = move;
+    proto::MoveExport& entry = *result.add_exports() = move;
     entry.clear_retained_items();
     dependencies_.tracker.add_progress(entry);
   }
@@ -174,7 +175,7 @@ void add_moving_names(const PoolState& state, const std::string& selector,
       if (selector.empty() || name == selected_name) result.add_moving_names(name);
     }
   };
-  for (const proto::Export& move : state.get_exports().get_exports()) {
+  for (const proto::MoveExport& move : state.get_exports().get_exports()) {
     if (is_in_cutover(move)) add_names(move);
   }
   for (const auto& [move_id, move] : state.get_imports().get_imports()) add_names(move);
@@ -189,7 +190,7 @@ void add_mapped_moving_names(const PoolState& state, std::string_view host_name,
       result.add_moving_names(split_snapshot_name(item.name()).first);
     }
   };
-  for (const proto::Export& move : state.get_exports().get_exports()) {
+  for (const proto::MoveExport& move : state.get_exports().get_exports()) {
     std::ranges::for_each(move.retained_items(), add_name);
   }
   for (const auto& [move_id, move] : state.get_imports().get_imports()) {

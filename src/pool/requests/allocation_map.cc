@@ -17,7 +17,7 @@ constexpr uint64_t kMaxHoleSearchBlocks = 4 * kGiB / kBlockSize;
 Task<uint64_t> find_hole_end(const PoolState& state, Store& store, VolumeId volume_id,
                              uint64_t first_block) {
   uint64_t end_block = std::min(first_block + kMaxHoleSearchBlocks, kMaxVolumeSize / kBlockSize);
-  for (const Generation& generation : std::views::reverse(state.get_generations())) {
+  for (const JournalGeneration& generation : std::views::reverse(state.get_generations())) {
     for (const uint64_t block : generation.index.find_blocks(volume_id, first_block, end_block)) {
       end_block = std::min(end_block, block);
     }
@@ -42,7 +42,7 @@ Task<Result<proto::AllocationMap>> find_allocated_extents(const PoolState& state
         find_hole_end(state, store, range.volume_id, range.first_block + range.block_count);
   }
   std::vector<Allocation> blocks(range.block_count, Allocation::kUnknown);
-  for (const Generation& generation : std::views::reverse(state.get_generations())) {
+  for (const JournalGeneration& generation : std::views::reverse(state.get_generations())) {
     generation.index.resolve_allocation(range.volume_id, range.first_block, blocks);
     range.volume_id = generation.index.get_source_volume(range.volume_id);
   }

@@ -6,7 +6,8 @@
 
 namespace pairstore {
 
-// Opens, evicts and expires host sessions, by journaling the records that change the SessionTable.
+// Opens, evicts and expires host sessions, by journaling the records that change the
+// HostSessionTable.
 class HostSessions {
  public:
   HostSessions(Clock& clock, PoolLocator pool, PoolState& state, JournalWriter& writer,
@@ -28,7 +29,7 @@ class HostSessions {
 
   PoolLocator pool_;
   const PoolState& state_;
-  SessionTable& sessions_;
+  HostSessionTable& sessions_;
   JournalWriter& writer_;
   ReplyQueue& replies_;
   bool is_paused_ = false;

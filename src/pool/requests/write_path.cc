@@ -33,7 +33,7 @@ bool WritePath::try_answer_without_record(const RequestContext& context) {
   const HostRequest& request = context.request;
   if (request.opcode == HostOpcode::kRead || request.opcode == HostOpcode::kOpenSession)
     return false;
-  const SessionTable& sessions = state_.get_sessions();
+  const HostSessionTable& sessions = state_.get_sessions();
   if (context.is_from_stock_host && sessions.check_session(request.client_id)) return false;
   const auto original = sessions.find_result(request.client_id, request.sequence_number);
   if (!original) {

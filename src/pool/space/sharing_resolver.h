@@ -6,7 +6,7 @@
 namespace pairstore {
 
 // True if a record of the generation copies the volume or replaces its contents.
-bool has_operation_on_volume(const Generation& generation, VolumeId volume_id);
+bool has_operation_on_volume(const JournalGeneration& generation, VolumeId volume_id);
 
 // Finds out whether writing a block would take additional space, from the journal's index and then
 // from the store's block map. It is used only while the pool is almost full.

@@ -275,7 +275,7 @@ std::optional<uint64_t> SpaceAccount::find_added_promise(const proto::Command& c
                               INT64_MAX);
   }
   if (command.move().has_start_round()) {
-    const proto::Export* move = state_.get_exports().find_export(command.move().move_id());
+    const proto::MoveExport* move = state_.get_exports().find_export(command.move().move_id());
     if (move != nullptr) return find_promise_of_copies(move->volume_names());
   }
   return std::nullopt;
@@ -310,7 +310,7 @@ std::optional<uint64_t> SpaceAccount::find_promise_of_restore(
 
 uint64_t SpaceAccount::get_reusable_bytes(const Volume& volume) const {
   const bool is_copied =
-      std::ranges::any_of(state_.get_generations(), [&volume](const Generation& generation) {
+      std::ranges::any_of(state_.get_generations(), [&volume](const JournalGeneration& generation) {
         return has_operation_on_volume(generation, volume.id());
       });
   if (is_copied) return 0;
@@ -324,9 +324,10 @@ int64_t SpaceAccount::get_balance_bytes() const {
 }
 
 bool SpaceAccount::may_journal_free_space(uint64_t end_offset) const {
-  return std::ranges::any_of(state_.get_generations(), [end_offset](const Generation& generation) {
-    return generation.begin_offset < end_offset && generation.index.may_free_space();
-  });
+  return std::ranges::any_of(
+      state_.get_generations(), [end_offset](const JournalGeneration& generation) {
+        return generation.begin_offset < end_offset && generation.index.may_free_space();
+      });
 }
 
 }  // namespace pairstore

@@ -90,7 +90,7 @@ class SpaceAccount {
   uint64_t volume_promise_bytes_ = 0;
   std::map<uint64_t, ImportPromise> import_promises_;  // By move ID.
   absl::flat_hash_map<VolumeId, uint64_t> move_ids_by_image_;
-  std::map<uint64_t, Discount> discounts_;  // By Generation::begin_offset.
+  std::map<uint64_t, Discount> discounts_;  // By JournalGeneration::begin_offset.
   Discount total_discount_;
   // By volume: the journal's head when its next write first lacked space.
   absl::flat_hash_map<VolumeId, uint64_t> blocked_offsets_;

@@ -11,7 +11,7 @@ namespace {
 
 constexpr uint32_t kMetadataFormatVersion = 1;
 
-Status make_malformed_record_error(const Record& record) {
+Status make_malformed_record_error(const JournalRecord& record) {
   return make_error(ErrorCode::kCorruption,
                     "journal record {} is malformed: type {}, volume {}, offset {}, length {}",
                     record.header.lsn, std::to_underlying(record.header.type),
@@ -47,7 +47,7 @@ Status PoolState::load_checkpoint(ByteSpan metadata) {
   return {};
 }
 
-Status PoolState::apply_record(const Record& record) {
+Status PoolState::apply_record(const JournalRecord& record) {
   const RecordHeader& header = record.header;
   if (header.type == RecordType::kPadding) return {};
   if (header.type == RecordType::kBoundary) {
@@ -67,7 +67,7 @@ bool PoolState::release_checkpoint(const JournalPosition& checkpoint) {
   if (checkpoint == ring_.get_tail()) return true;
   const auto open_generation = std::prev(generations_.end());
   const auto last =
-      std::ranges::find(generations_.begin(), open_generation, checkpoint, &Generation::end);
+      std::ranges::find(generations_.begin(), open_generation, checkpoint, &JournalGeneration::end);
   if (last == open_generation) return false;
   checkpoint_metadata_ = std::move(last->metadata);
   ring_.truncate_prefix(checkpoint);
@@ -88,7 +88,7 @@ bool PoolState::is_volume_operation(const proto::Command& command) const {
          command.has_create_snapshot() || command.has_restore_snapshot();
 }
 
-Status PoolState::apply_effect(const Record& record) {
+Status PoolState::apply_effect(const JournalRecord& record) {
   switch (record.header.type) {
     case RecordType::kWrite:
     case RecordType::kZero:
@@ -102,7 +102,7 @@ Status PoolState::apply_effect(const Record& record) {
   }
 }
 
-Status PoolState::apply_block_record(const Record& record) {
+Status PoolState::apply_block_record(const JournalRecord& record) {
   const RecordHeader& header = record.header;
   if (!catalog_.check_write_range(header.volume_id, header.volume_offset, header.length)) {
     return make_malformed_record_error(record);
@@ -110,7 +110,7 @@ Status PoolState::apply_block_record(const Record& record) {
   if (access_.get_claims().is_new_writer(header.volume_id, header.client_id))
     shared_metadata_.reset();
   access_.record_write(header.client_id, header.volume_id);
-  Generation& generation = generations_.back();
+  JournalGeneration& generation = generations_.back();
   const uint64_t first_sector = header.volume_offset / kSectorSize;
   const uint64_t sector_count = header.length / kSectorSize;
   if (header.type == RecordType::kWrite) {
@@ -124,7 +124,7 @@ Status PoolState::apply_block_record(const Record& record) {
   return {};
 }
 
-Status PoolState::apply_command(const Record& record) {
+Status PoolState::apply_command(const JournalRecord& record) {
   const auto command = parse_message<proto::JournalCommand>(record.payload);
   if (!command) return make_malformed_record_error(record);
   shared_metadata_.reset();

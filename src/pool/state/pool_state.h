@@ -21,7 +21,7 @@ struct EncodedMetadata {
 };
 
 // The records between two boundaries.
-struct Generation {
+struct JournalGeneration {
   IndexGeneration index;
   uint64_t begin_offset = 0;
   uint64_t allocation_bytes = 0;
@@ -44,7 +44,7 @@ class PoolState {
   // Starts from the checkpoint at the ring's tail. metadata is empty for a new pool.
   Status load_checkpoint(ByteSpan metadata);
   // Applies the next record, and returns the result of its request.
-  Status apply_record(const Record& record);
+  Status apply_record(const JournalRecord& record);
   // Frees the records and generations up to a committed checkpoint. Returns false, and frees
   // nothing, unless checkpoint is the ring's tail or the end of a sealed generation.
   [[nodiscard]] bool release_checkpoint(const JournalPosition& checkpoint);
@@ -54,13 +54,15 @@ class PoolState {
 
   [[nodiscard]] JournalRing& get_ring() const { return ring_; }
   [[nodiscard]] const VolumeCatalog& get_catalog() const { return catalog_; }
-  [[nodiscard]] SessionTable& get_sessions() { return sessions_; }
-  [[nodiscard]] const SessionTable& get_sessions() const { return sessions_; }
+  [[nodiscard]] HostSessionTable& get_sessions() { return sessions_; }
+  [[nodiscard]] const HostSessionTable& get_sessions() const { return sessions_; }
   [[nodiscard]] const AccessControl& get_access() const { return access_; }
   [[nodiscard]] const ExportTable& get_exports() const { return exports_; }
   [[nodiscard]] const ImportTable& get_imports() const { return imports_; }
   // Oldest first. The last one is open, and the others are sealed.
-  [[nodiscard]] const std::deque<Generation>& get_generations() const { return generations_; }
+  [[nodiscard]] const std::deque<JournalGeneration>& get_generations() const {
+    return generations_;
+  }
   [[nodiscard]] std::string encode_checkpoint_metadata() const {
     return checkpoint_metadata_.concatenate();
   }
@@ -72,9 +74,9 @@ class PoolState {
   [[nodiscard]] uint64_t get_metadata_version() const { return metadata_version_; }
 
  private:
-  Status apply_effect(const Record& record);
-  Status apply_block_record(const Record& record);
-  Status apply_command(const Record& record);
+  Status apply_effect(const JournalRecord& record);
+  Status apply_block_record(const JournalRecord& record);
+  Status apply_command(const JournalRecord& record);
   Status open_session(const proto::OpenSession& request, Epoch epoch);
   Status begin_lifetime(const proto::PoolLifetime& lifetime);
   Status apply_host_command(const proto::Command& command, const RecordHeader& header);
@@ -87,11 +89,11 @@ class PoolState {
 
   JournalRing& ring_;
   VolumeCatalog catalog_;
-  SessionTable sessions_;
+  HostSessionTable sessions_;
   AccessControl access_{catalog_, sessions_};
   ExportTable exports_{catalog_, access_};
   ImportTable imports_{catalog_, access_};
-  std::deque<Generation> generations_{1};
+  std::deque<JournalGeneration> generations_{1};
   EncodedMetadata checkpoint_metadata_;
   // The last boundary's shared part. Null if a record may have changed it since.
   std::shared_ptr<const std::string> shared_metadata_;

@@ -15,7 +15,7 @@ Status RecordReplayer::load_checkpoint(ByteSpan metadata) {
                     status.error().message);
 }
 
-Status RecordReplayer::replay_record(const Record& record) {
+Status RecordReplayer::replay_record(const JournalRecord& record) {
   const Status status = apply_record(record);
   if (status) return {};
   record_probe("replay.record_refused");
@@ -25,7 +25,7 @@ Status RecordReplayer::replay_record(const Record& record) {
                     record.header.lsn, record.header.epoch, status.error().message);
 }
 
-Status RecordReplayer::apply_record(const Record& record) {
+Status RecordReplayer::apply_record(const JournalRecord& record) {
   const RecordHeader& header = record.header;
   const std::optional<ErrorCode> command_result = std::exchange(command_result_, std::nullopt);
   switch (header.type) {
@@ -53,7 +53,7 @@ Status RecordReplayer::apply_record(const Record& record) {
                     std::to_underlying(header.type));
 }
 
-Status RecordReplayer::apply_command(const Record& record) {
+Status RecordReplayer::apply_command(const JournalRecord& record) {
   Status status = check_fields_known(proto::JournalCommand().GetTypeName(), record.payload);
   if (!status) return status;
   status = state_.apply_record(record);

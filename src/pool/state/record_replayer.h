@@ -14,11 +14,11 @@ class RecordReplayer {
   Status load_checkpoint(ByteSpan metadata);
   // Applies the next record, whatever the result of its request. After a failure, which is
   // kFailedPrecondition, the state is unusable until its next load_checkpoint().
-  Status replay_record(const Record& record);
+  Status replay_record(const JournalRecord& record);
 
  private:
-  Status apply_record(const Record& record);
-  Status apply_command(const Record& record);
+  Status apply_record(const JournalRecord& record);
+  Status apply_command(const JournalRecord& record);
 
   PoolState& state_;
   std::optional<ErrorCode> command_result_;  // If the last record was a command.

@@ -16,7 +16,7 @@ constexpr unsigned kClientIdEpochShift = 32;
 
 }  // namespace
 
-void SessionTable::load(const proto::PoolMetadata& metadata) {
+void HostSessionTable::load(const proto::PoolMetadata& metadata) {
   sessions_.clear();
   last_client_id_ = metadata.last_client_id();
   for (const auto& entry : metadata.sessions()) {
@@ -29,7 +29,7 @@ void SessionTable::load(const proto::PoolMetadata& metadata) {
   }
 }
 
-void SessionTable::save(proto::PoolMetadata& metadata) const {
+void HostSessionTable::save(proto::PoolMetadata& metadata) const {
   metadata.set_last_client_id(last_client_id_);
   for (const auto& [client_id, session] : sessions_) {
     auto& entry = *metadata.add_sessions();
@@ -44,7 +44,7 @@ void SessionTable::save(proto::PoolMetadata& metadata) const {
   }
 }
 
-std::vector<ClientId> SessionTable::list_sessions(CredentialId credential_id) const {
+std::vector<ClientId> HostSessionTable::list_sessions(CredentialId credential_id) const {
   std::vector<ClientId> client_ids;
   for (const auto& [client_id, session] : sessions_) {
     if (session.owner.credential_id == credential_id) client_ids.push_back(client_id);
@@ -52,7 +52,7 @@ std::vector<ClientId> SessionTable::list_sessions(CredentialId credential_id) co
   return client_ids;
 }
 
-bool SessionTable::has_stock_session(CredentialId credential_id) const {
+bool HostSessionTable::has_stock_session(CredentialId credential_id) const {
   return std::ranges::any_of(sessions_, [credential_id](const auto& entry) {
     const Session& session = entry.second;
     return session.owner.credential_id == credential_id && !session.is_fenced &&
@@ -60,7 +60,7 @@ bool SessionTable::has_stock_session(CredentialId credential_id) const {
   });
 }
 
-Status SessionTable::check_owner(ClientId client_id, CredentialId credential_id) const {
+Status HostSessionTable::check_owner(ClientId client_id, CredentialId credential_id) const {
   const auto session = find_session(client_id);
   if (!session) return forward_error(session);
   if ((*session)->owner.credential_id == credential_id) return {};
@@ -68,13 +68,13 @@ Status SessionTable::check_owner(ClientId client_id, CredentialId credential_id)
                     client_id);
 }
 
-Status SessionTable::check_session(ClientId client_id) const {
+Status HostSessionTable::check_session(ClientId client_id) const {
   const auto session = find_session(client_id);
   return session ? Status() : forward_error(session);
 }
 
-Result<std::optional<ErrorCode>> SessionTable::find_result(ClientId client_id,
-                                                           uint64_t sequence_number) const {
+Result<std::optional<ErrorCode>> HostSessionTable::find_result(ClientId client_id,
+                                                               uint64_t sequence_number) const {
   const auto found = find_session(client_id);
   if (!found) return forward_error(found);
   if (is_mutation_enabled("duplicate-table")) return std::nullopt;
@@ -92,7 +92,7 @@ Result<std::optional<ErrorCode>> SessionTable::find_result(ClientId client_id,
   return static_cast<ErrorCode>(session.results[index]);
 }
 
-ClientId SessionTable::find_client(const proto::OpenSession& request) const {
+ClientId HostSessionTable::find_client(const proto::OpenSession& request) const {
   for (const auto& [client_id, session] : sessions_) {
     if (session.incarnation == request.incarnation() &&
         session.is_instance(request.credential_id(), request.instance_name())) {
@@ -102,7 +102,7 @@ ClientId SessionTable::find_client(const proto::OpenSession& request) const {
   return 0;
 }
 
-Status SessionTable::open_session(const proto::OpenSession& request, Epoch epoch) {
+Status HostSessionTable::open_session(const proto::OpenSession& request, Epoch epoch) {
   const std::string& name = request.instance_name();
   if (name.size() > kMaxInstanceNameSize) {
     return make_error(ErrorCode::kInvalidArgument, "instance_name has {} bytes; the limit is {}",
@@ -125,7 +125,7 @@ Status SessionTable::open_session(const proto::OpenSession& request, Epoch epoch
   return {};
 }
 
-std::vector<ClientId> SessionTable::fence_earlier_sessions(ClientId client_id) {
+std::vector<ClientId> HostSessionTable::fence_earlier_sessions(ClientId client_id) {
   const auto newest = sessions_.find(client_id);
   if (newest == sessions_.end() || newest->second.instance_name.empty()) return {};
   const Session& successor = newest->second;
@@ -140,8 +140,8 @@ std::vector<ClientId> SessionTable::fence_earlier_sessions(ClientId client_id) {
   return fenced_ids;
 }
 
-void SessionTable::record_result(ClientId client_id, uint64_t sequence_number,
-                                 uint64_t first_unanswered, ErrorCode result) {
+void HostSessionTable::record_result(ClientId client_id, uint64_t sequence_number,
+                                     uint64_t first_unanswered, ErrorCode result) {
   const auto entry = sessions_.find(client_id);
   if (entry == sessions_.end()) return;
   Session& session = entry->second;
@@ -156,17 +156,18 @@ void SessionTable::record_result(ClientId client_id, uint64_t sequence_number,
   session.results[index] = std::to_underlying(result);
 }
 
-void SessionTable::record_activity(ClientId client_id, TimePoint time) {
+void HostSessionTable::record_activity(ClientId client_id, TimePoint time) {
   if (const auto entry = sessions_.find(client_id); entry != sessions_.end()) {
     entry->second.last_activity = time;
   }
 }
 
-void SessionTable::record_activity_of_all(TimePoint time) {
+void HostSessionTable::record_activity_of_all(TimePoint time) {
   for (auto& [client_id, session] : sessions_) session.last_activity = time;
 }
 
-std::vector<ClientId> SessionTable::list_inactive_sessions(TimePoint time, size_t max_count) const {
+std::vector<ClientId> HostSessionTable::list_inactive_sessions(TimePoint time,
+                                                               size_t max_count) const {
   std::vector<ClientId> client_ids;
   for (const auto& [client_id, session] : sessions_) {
     if (client_ids.size() == max_count) break;
@@ -175,7 +176,7 @@ std::vector<ClientId> SessionTable::list_inactive_sessions(TimePoint time, size_
   return client_ids;
 }
 
-std::optional<std::pair<ClientId, TimePoint>> SessionTable::find_least_recently_active(
+std::optional<std::pair<ClientId, TimePoint>> HostSessionTable::find_least_recently_active(
     std::optional<CredentialId> credential_id) const {
   std::optional<std::pair<ClientId, TimePoint>> oldest;
   for (const auto& [client_id, session] : sessions_) {
@@ -186,7 +187,7 @@ std::optional<std::pair<ClientId, TimePoint>> SessionTable::find_least_recently_
   return oldest;
 }
 
-Result<const SessionTable::Session*> SessionTable::find_session(ClientId client_id) const {
+Result<const HostSessionTable::Session*> HostSessionTable::find_session(ClientId client_id) const {
   const auto entry = sessions_.find(client_id);
   if (entry == sessions_.end()) {
     return make_error(ErrorCode::kSessionExpired, "client ID {} is unknown or has expired",

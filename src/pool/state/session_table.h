@@ -18,7 +18,7 @@ struct SessionOwner {
 
 // The duplicate table: each client's session, with the results that the client may not have
 // received. It changes only through journal records, apart from the activity times.
-class SessionTable {
+class HostSessionTable {
  public:
   void load(const proto::PoolMetadata& metadata);
   void save(proto::PoolMetadata& metadata) const;

@@ -2,11 +2,12 @@
 
 namespace pairstore {
 
-DelegatedSessions::DelegatedSessions(ShelfClients& shelves, Epoch epoch, Callbacks callbacks)
+DelegatedShelfSessions::DelegatedShelfSessions(ShelfClients& shelves, Epoch epoch,
+                                               Callbacks callbacks)
     : ShelfSessions(shelves, epoch, [this](const Error& error) { callbacks_.on_conflict(error); }),
       callbacks_(std::move(callbacks)) {}
 
-void DelegatedSessions::set_session(size_t shelf_index, ShelfSession session) {
+void DelegatedShelfSessions::set_session(size_t shelf_index, ShelfSession session) {
   ShelfSession& current = get_mutable_session(shelf_index);
   if (current.get_token() == session.get_token() && current.is_voting == session.is_voting) return;
   if (current.state && current.get_token() != session.get_token()) {
@@ -19,7 +20,7 @@ void DelegatedSessions::set_session(size_t shelf_index, ShelfSession session) {
   callbacks_.on_disk_state_change();
 }
 
-void DelegatedSessions::handle_disconnect(size_t shelf_index, const Error& cause) {
+void DelegatedShelfSessions::handle_disconnect(size_t shelf_index, const Error& cause) {
   const ShelfSession session = std::exchange(get_mutable_session(shelf_index), {});
   if (!session.state) return;
   ended_tokens_[shelf_index] = session.get_token();

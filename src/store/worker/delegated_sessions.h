@@ -7,7 +7,7 @@ namespace pairstore {
 // Uses the sessions of a ShelfReservation from another event loop, over that loop's connections.
 // A session ends for good when they fail: only a new reservation keeps the abandoned writes from
 // landing later.
-class DelegatedSessions final : public ShelfSessions {
+class DelegatedShelfSessions final : public ShelfSessions {
  public:
   struct Callbacks {
     Callback<> on_disk_state_change;
@@ -16,7 +16,7 @@ class DelegatedSessions final : public ShelfSessions {
     Callback<const Error&> on_conflict;
   };
 
-  DelegatedSessions(ShelfClients& shelves, Epoch epoch, Callbacks callbacks);
+  DelegatedShelfSessions(ShelfClients& shelves, Epoch epoch, Callbacks callbacks);
 
   // Call for each change of the reservation's session, in order.
   void set_session(size_t shelf_index, ShelfSession session);

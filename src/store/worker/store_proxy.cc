@@ -21,7 +21,7 @@ Task<> forward_completion(Task<> task, Callback<> on_complete) {
 }  // namespace
 
 struct StoreProxy::Backend {
-  DelegatedSessions disks;
+  DelegatedShelfSessions disks;
   std::optional<LogStore> store;
   std::unique_ptr<Timer> status_timer;  // Null until the store is open.
   uint64_t status_count = 0;
@@ -62,7 +62,7 @@ void StoreProxy::close() {
 }
 
 void StoreProxy::create_backend(Epoch epoch) {
-  DelegatedSessions::Callbacks callbacks{
+  DelegatedShelfSessions::Callbacks callbacks{
       .on_disk_state_change =
           [this] {
             backend_->store->handle_disk_state_change();

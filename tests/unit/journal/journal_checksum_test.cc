@@ -22,8 +22,8 @@ class JournalChecksumTest : public testing::Test {
   Bytes data = Bytes(2 * kBlockSize);
   Bytes memory = Bytes(8 * kBlockSize);
   JournalRing ring{memory};
-  Record command{};
-  Record write{};
+  JournalRecord command{};
+  JournalRecord write{};
 };
 
 TEST_F(JournalChecksumTest, RecordAndBlockChecksumsAreThoseOfTheirBytes) {

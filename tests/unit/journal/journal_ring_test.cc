@@ -14,7 +14,7 @@ constexpr uint64_t kAllBytes = std::numeric_limits<uint64_t>::max();
 
 class JournalRingTest : public testing::Test {
  public:
-  Record append_write(uint32_t length, uint8_t fill = 1, Epoch epoch = 1) {
+  JournalRecord append_write(uint32_t length, uint8_t fill = 1, Epoch epoch = 1) {
     const Bytes payload(length, std::byte{fill});
     return ring.append_record({.epoch = epoch, .length = length, .type = RecordType::kWrite},
                               payload);
@@ -48,15 +48,15 @@ TEST_F(JournalRingTest, RecoversEveryAppendedRecord) {
 }
 
 TEST_F(JournalRingTest, TornPayloadEndsTheChain) {
-  const Record first = append_write(512);
-  const Record second = append_write(4096);
+  const JournalRecord first = append_write(512);
+  const JournalRecord second = append_write(4096);
   append_write(512);
   memory[second.payload_offset + 4095] ^= std::byte{1};
   EXPECT_EQ(recover_head(), first.end);
 }
 
 TEST_F(JournalRingTest, DamageToAnyHeaderByteEndsTheChain) {
-  const Record first = append_write(512);
+  const JournalRecord first = append_write(512);
   append_write(512);
   for (size_t index = 0; index < sizeof(RecordHeader); ++index) {
     memory[first.end.offset + index] ^= std::byte{0x80};
@@ -74,11 +74,11 @@ TEST_F(JournalRingTest, RecordsOfAnEarlierLapAreNotRecovered) {
 }
 
 TEST_F(JournalRingTest, SuccessorOfAReplacedRecordIsNotRecovered) {
-  const Record first = append_write(512);
-  const Record abandoned = append_write(512);
+  const JournalRecord first = append_write(512);
+  const JournalRecord abandoned = append_write(512);
   append_write(512);
   ring.truncate_suffix(first.end);
-  const Record replacement = append_write(512, 2);
+  const JournalRecord replacement = append_write(512, 2);
   EXPECT_EQ(recover_head(), replacement.end);
   append_write(512);
   EXPECT_TRUE(ring.contains(replacement.end));
@@ -88,7 +88,7 @@ TEST_F(JournalRingTest, SuccessorOfAReplacedRecordIsNotRecovered) {
 TEST_F(JournalRingTest, RecordThatWouldWrapStartsTheNextLap) {
   append_write(7 * kBlockSize);
   ring.truncate_prefix(ring.get_head());
-  const Record record = append_write(kBlockSize);
+  const JournalRecord record = append_write(kBlockSize);
   EXPECT_EQ(record.payload_offset, kCapacity + sizeof(RecordHeader));
   EXPECT_EQ(record.header.lsn, 3);
   EXPECT_EQ(recover_head(ring.get_tail()), record.end);
@@ -102,7 +102,7 @@ TEST_F(JournalRingTest, HeadStopsBeforeTheBlockOfTheTail) {
 }
 
 TEST_F(JournalRingTest, CopyAcceptsARecordOnlyWhenItsLastByteHasArrived) {
-  const Record record = append_write(512);
+  const JournalRecord record = append_write(512);
   Bytes copy_memory(kCapacity);
   JournalRing copy(copy_memory);
   for (uint64_t offset = 0; offset < record.end.offset; ++offset) {

@@ -44,7 +44,7 @@ class MoveTablesTest : public testing::Test {
   }
 
   VolumeCatalog catalog_;
-  SessionTable sessions_;
+  HostSessionTable sessions_;
   AccessControl access_{catalog_, sessions_};
   ExportTable exports_{catalog_, access_};
   ImportTable imports_{catalog_, access_};

@@ -14,21 +14,21 @@ proto::OpenSession make_open_request(const std::string& name, uint64_t incarnati
   return request;
 }
 
-ClientId open_session(SessionTable& table, const std::string& name, uint64_t incarnation) {
+ClientId open_session(HostSessionTable& table, const std::string& name, uint64_t incarnation) {
   const auto request = make_open_request(name, incarnation);
   EXPECT_TRUE(table.open_session(request, 1));
   return table.find_client(request);
 }
 
 TEST(SessionTableTest, ResultsSurviveACheckpoint) {
-  SessionTable table;
+  HostSessionTable table;
   const ClientId client_id = open_session(table, "host", 1);
   table.record_result(client_id, 3, 1, ErrorCode::kNoSpace);
   table.record_result(client_id, 1, 1, ErrorCode::kOk);
   proto::PoolMetadata metadata;
   table.save(metadata);
 
-  SessionTable loaded;
+  HostSessionTable loaded;
   loaded.load(metadata);
   EXPECT_EQ(loaded.find_result(client_id, 0).error().code, ErrorCode::kStaleRequest);
   EXPECT_EQ(loaded.find_result(client_id, 1).value(), ErrorCode::kOk);
@@ -38,7 +38,7 @@ TEST(SessionTableTest, ResultsSurviveACheckpoint) {
 }
 
 TEST(SessionTableTest, KeepsOnlyUnansweredResults) {
-  SessionTable table;
+  HostSessionTable table;
   const ClientId client_id = open_session(table, "", 1);
   for (uint64_t number = 4; number < 100'000; ++number) {
     table.record_result(client_id, number, number - 3, ErrorCode::kOk);
@@ -49,7 +49,7 @@ TEST(SessionTableTest, KeepsOnlyUnansweredResults) {
 }
 
 TEST(SessionTableTest, FencesOnlyEarlierSessionsOfTheSameInstance) {
-  SessionTable table;
+  HostSessionTable table;
   const ClientId earlier = open_session(table, "gateway", 1);
   const ClientId unrelated = open_session(table, "other", 2);
   const ClientId fencing = open_session(table, "gateway", 3);
@@ -62,7 +62,7 @@ TEST(SessionTableTest, FencesOnlyEarlierSessionsOfTheSameInstance) {
 }
 
 TEST(SessionTableTest, ExpiredSessionCannotReopenAfterANewerIncarnation) {
-  SessionTable table;
+  HostSessionTable table;
   const ClientId expired = open_session(table, "gateway", 1);
   table.close_session(expired);
   EXPECT_EQ(table.check_session(expired).error().code, ErrorCode::kSessionExpired);

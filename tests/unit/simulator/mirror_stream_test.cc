@@ -44,7 +44,7 @@ class MirrorStreamTest : public testing::Test {
     const MirrorAppend append{.offset = ring.get_tail().offset,
                               .committed = ring.get_tail(),
                               .checkpoint = decode_position(record.checkpoint())};
-    const Record appended = ring.append_record({.epoch = record.epoch(), .type = type});
+    const JournalRecord appended = ring.append_record({.epoch = record.epoch(), .type = type});
     connection->send_frame(FrameType::kMirrorAppend,
                            {view_struct_bytes(append), view_struct_bytes(appended.header)});
     world.run_until([&] { return !message.empty(); }, std::chrono::milliseconds(500));

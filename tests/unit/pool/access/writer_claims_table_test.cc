@@ -52,7 +52,7 @@ class WriterClaimsTableTest : public testing::Test {
 
   std::deque<std::string> names_;
   VolumeCatalog catalog_;
-  SessionTable sessions_;
+  HostSessionTable sessions_;
   Volume volume_;
   WriterClaims claims_{catalog_, sessions_};
 };

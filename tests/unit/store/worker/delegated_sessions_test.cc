@@ -23,7 +23,7 @@ class DelegatedSessionsTest : public ShelfFixture {
   ShelfClients shelves_ = connect_to_shelves(*runtime_, pool_, std::nullopt);
   std::vector<uint64_t> failed_tokens_;
   bool has_conflict_ = false;
-  DelegatedSessions sessions_{
+  DelegatedShelfSessions sessions_{
       shelves_,
       1,
       {.on_disk_state_change = [] {},
