@@ -69,16 +69,18 @@ Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
       for (size_t index = 0; index < kShelfCount; ++index) {
         shelves_[index]->set_identity(make_shelf_identity(record, index));
       }
-      if (journal_ != nullptr && journal_->get_pool_uuid().is_nil() &&
-          origin == JournalOrigin::kSamePool) {
-        journal_->get_pool_uuid() = identify_pool(round->states, Uuid()).pool_uuid;
-        journal_->save_header();
-      }
+      if (origin == JournalOrigin::kSamePool) assign_missing_journal_pool_uuid(round->states);
       co_return record;
     }
     if (round->pending_count == 0) co_return forward_error(quorum);
     co_await reply_condition_.wait();
   }
+}
+
+void MailboxReader::assign_missing_journal_pool_uuid(const ShelfStates& states) {
+  if (journal_ == nullptr || !journal_->get_pool_uuid().is_nil()) return;
+  journal_->get_pool_uuid() = identify_pool(states, Uuid()).pool_uuid;
+  journal_->save_header();
 }
 
 // find_mailbox_quorum() checks any journal but one of release 0.1.0.

@@ -27,11 +27,11 @@ size_t get_buffer_size(const RequestHeader& header) {
 uint64_t Transmission::Request::get_memory_size() const { return buffer_size + kRequestOverhead; }
 
 Transmission::Transmission(Clock& clock, std::unique_ptr<Stream> stream, const NbdExport& volume,
-                           const NegotiatedExport& negotiated, Admission& admission)
+                           NegotiatedExport negotiated, Admission& admission)
     : clock_(clock),
       stream_(std::move(stream)),
       volume_(volume),
-      negotiated_(negotiated),
+      negotiated_(std::move(negotiated)),
       admission_(admission),
       stop_condition_(clock) {
   stream_->set_handler(*this);

@@ -13,7 +13,7 @@ class Transmission final : private StreamHandler {
  public:
   // stream is paused.
   Transmission(Clock& clock, std::unique_ptr<Stream> stream, const NbdExport& volume,
-               const NegotiatedExport& negotiated, Admission& admission);
+               NegotiatedExport negotiated, Admission& admission);
 
   // Ends once the connection has closed and the pool has answered all of its requests. Returns an
   // error if the client violated the protocol, and kCancelled if shut_down() has disconnected it.

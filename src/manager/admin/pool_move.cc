@@ -18,6 +18,10 @@ constexpr Duration kObstacleTimeout = std::chrono::seconds(8);
 constexpr Duration kPartnerAbsenceTimeout = std::chrono::seconds(5);
 static_assert(kPartnerAbsenceTimeout < kObstacleTimeout);
 
+void append_loss_report(std::string& loss_report, const proto::AdminReply& reply) {
+  if (!reply.message().empty()) loss_report.append("; ").append(reply.message());
+}
+
 class PoolMover {
  public:
   PoolMover(Runtime& runtime, size_t destination_index, MoveOptions options)
@@ -80,7 +84,7 @@ class PoolMover {
       }
       const Result<proto::AdminReply> reply =
           co_await request_move(view, is_takeover, last_contact_time);
-      if (reply && !reply->message().empty()) loss_report += "; " + reply->message();
+      if (reply) append_loss_report(loss_report, *reply);
       if (reply || is_resyncing(view)) last_progress_time = runtime_.get_time();
       obstacle_timeout = std::max(obstacle_timeout, get_obstacle_timeout(view));
       const bool is_expired =
@@ -164,7 +168,7 @@ class PoolMover {
       const auto reply = co_await send_admin_request(runtime_, view.pool, destination_index_,
                                                      request, options_.timeout);
       if (!reply) co_return make_error(reply.error().code, "{}: {}", name, reply.error().message);
-      if (!reply->message().empty()) loss_report += "; " + reply->message();
+      append_loss_report(loss_report, *reply);
     }
     co_return fmt::format("{} is online on {}{}", name, view.record.current_owner(), loss_report);
   }
