@@ -9,12 +9,6 @@ from faults.recorded_load import RecordedLoad
 from harness.cluster import Cluster
 
 
-def pytest_configure(config: pytest.Config) -> None:
-    config.addinivalue_line("markers", "settings(*lines): TOML lines for the cluster file")
-    config.addinivalue_line("markers", "without_journal_sync: journal.sync is false")
-    config.addinivalue_line("markers", "load(**options): bench options of the load fixture")
-
-
 @pytest.fixture
 def pair(request: pytest.FixtureRequest, unstarted_cluster: Cluster) -> Iterator[IsolatedPair]:
     """A redundant pair. Without a settings marker, pools return home only on request."""
