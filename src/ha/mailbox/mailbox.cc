@@ -55,6 +55,11 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
   co_await condition_.wait_until(
       [&] { return !has_quorum() || quorum->record.epoch() >= observed_epoch; },
       settings.heartbeat_interval);
+  // A newer record that arrives after the adoption ends the takeover, so every attempt would fail
+  // if only the slowest shelf held it.
+  co_await condition_.wait_until(
+      [&] { return !has_quorum() || !is_newer_record_pending(quorum->record); },
+      settings.shelf_timeout);
   if (!quorum) co_return forward_error(quorum);
   const Status status = co_await confirm_reservations(quorum->voters);
   if (!status) {
@@ -85,6 +90,18 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
     handle_shelf_change(index);
   }
   co_return Status();
+}
+
+// True if a connected shelf that is known to hold a newer record has not been reserved yet.
+bool Mailbox::is_newer_record_pending(const proto::MailboxRecord& record) const {
+  if (is_mutation_enabled("newer-record-wait")) return false;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (reservation_.is_reserve_pending(index) &&
+        journal_.get_shelf_versions()[index] > get_record_version(record)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // The reserve replies arrived at different times, and the first shelf may since have lost its disks
@@ -169,7 +186,12 @@ void Mailbox::handle_shelf_change(size_t shelf_index) {
   if (!adopted_version_) return;
   repairs_[shelf_index].reset();
   const auto& state = reservation_.get_shelf_state(shelf_index);
-  if (state && !reservation_.is_voting(shelf_index)) evaluate_reserved_shelf(shelf_index, *state);
+  if (state && !reservation_.is_voting(shelf_index)) {
+    if (const Status status = evaluate_reserved_shelf(shelf_index, *state); !status) {
+      callbacks_.on_failure(status.error());
+      return;
+    }
+  }
   const uint64_t log_disk_id = reservation_.get_log_disk_id(shelf_index);
   const bool has_new_log_disk =
       log_disk_id != 0 && !is_log_disk_valid(record_, shelf_index, log_disk_id);
@@ -184,7 +206,7 @@ void Mailbox::handle_shelf_change(size_t shelf_index) {
   callbacks_.on_shelf_change(shelf_index);
 }
 
-void Mailbox::evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfState& state) {
+Status Mailbox::evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfState& state) {
   const proto::MailboxRecord record = decode_mailbox_record(state);
   const RecordVersion held_version = get_record_version(record);
   // A shelf of the adopting majority may have lost its reservation since, in which case this record
@@ -192,13 +214,15 @@ void Mailbox::evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfStat
   if (writes_.confirmed == 0 && held_version > adopted_version_ &&
       held_version.epoch != reservation_.get_epoch()) {
     record_probe("mailbox.late_newer_record");
-    callbacks_.on_failure({.code = ErrorCode::kReservationConflict,
-                           .message = "a slower shelf holds a newer mailbox record"});
-    return;
+    // The next attempt waits for this shelf.
+    update_known_versions(journal_.get_shelf_versions(), shelf_index, record);
+    return make_error(ErrorCode::kReservationConflict,
+                      "a slower shelf holds a newer mailbox record");
   }
   if (held_version.version != 0 && held_version >= journal_.get_shelf_versions()[shelf_index]) {
     reservation_.grant_vote(shelf_index);
   }
+  return {};
 }
 
 void Mailbox::record_log_disk_id(size_t shelf_index) {

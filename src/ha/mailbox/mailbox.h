@@ -61,9 +61,10 @@ class Mailbox {
     std::bitset<kShelfCount> is_pending;
   };
 
+  [[nodiscard]] bool is_newer_record_pending(const proto::MailboxRecord& record) const;
   Task<Status> confirm_reservations(std::bitset<kShelfCount> voters);
   void handle_shelf_change(size_t shelf_index);
-  void evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfState& state);
+  Status evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfState& state);
   void record_log_disk_id(size_t shelf_index);
   void send_broadcast(Broadcast& broadcast);
   void send_broadcast_request(Broadcast& broadcast, size_t shelf_index);

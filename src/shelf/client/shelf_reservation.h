@@ -32,6 +32,10 @@ class ShelfReservation final : public ShelfSessions {
   [[nodiscard]] bool is_voting(size_t shelf_index) const {
     return get_session(shelf_index).is_voting;
   }
+  // True if the shelf is connected and has not accepted the reservation yet.
+  [[nodiscard]] bool is_reserve_pending(size_t shelf_index) const {
+    return get_client(shelf_index).is_connected() && !get_shelf_state(shelf_index);
+  }
   // Returns 0 unless the shelf is reserved and its log disk works.
   [[nodiscard]] uint64_t get_log_disk_id(size_t shelf_index) const;
   [[nodiscard]] bool has_voting_majority() const;

@@ -49,7 +49,7 @@ class ShelfSessions : public DiskArray, protected ShelfObserver {
   // on_conflict is called when another epoch has been reserved. Every later request fails.
   ShelfSessions(ShelfClients& shelves, Epoch epoch, Callback<const Error&> on_conflict);
 
-  ShelfClient& get_client(size_t shelf_index) { return *shelves_[shelf_index]; }
+  [[nodiscard]] ShelfClient& get_client(size_t shelf_index) const { return *shelves_[shelf_index]; }
   ShelfSession& get_mutable_session(size_t shelf_index) { return sessions_[shelf_index]; }
 
  private:

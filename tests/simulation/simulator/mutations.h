@@ -28,6 +28,7 @@ inline constexpr auto kMutations = std::to_array<Mutation>({
     "move-import-abort",
     "move-prepare-checkpoint",
     "move-source-retention",
+    "newer-record-wait",
     "ownership-restore",
     "read-ownership-check",
     "required-shelves",

@@ -48,6 +48,49 @@ TEST(MutationTest, PowerLossLosesWritesWithoutTheDiskLogWait) {
               testing::ContainsRegex(std::string(kLostWritePattern) + "|^liveness"));
 }
 
+// Cuts all power when only shelf 0 has received the newest mailbox record.
+void cut_power_during_mailbox_write(Scenario& scenario) {
+  scenario.run_until_probe("checkpoint.written");
+  scenario.cut_path_to_shelf(scenario.owner, 1);
+  scenario.cut_path_to_shelf(scenario.owner, 2);
+  scenario.world.run_for(20ms);
+  cut_all_power(scenario);
+  scenario.network.restore_all_links();
+}
+
+void set_disk_latency(Scenario& scenario, size_t shelf_index, Duration latency) {
+  scenario.cluster.get_shelf(shelf_index).get_storage().get_conditions().latency = {latency,
+                                                                                    latency};
+}
+
+TEST(MutationTest, ThePoolStaysOfflineWithoutTheWaitForTheSlowestShelfsRecord) {
+  const auto run_power_loss = [](Duration latency, Mutation mutation) {
+    Scenario scenario(make_synced_profile(0), mutation);
+    cut_power_during_mailbox_write(scenario);
+    set_disk_latency(scenario, 0, latency);
+    return scenario.finish_run().violation.value_or("");
+  };
+  for (const Duration latency : {1ms, 8ms, 150ms}) {
+    EXPECT_EQ(run_power_loss(latency, kNoMutation), "") << latency.count() << " ns";
+  }
+  EXPECT_THAT(run_power_loss(1ms, "newer-record-wait"), testing::StartsWith("liveness"));
+}
+
+TEST(PowerLossTest, ALateShelfWithTheNewestRecordIsNotReportedAsRolledBack) {
+  Scenario scenario(make_synced_profile(0), kNoMutation);
+  cut_power_during_mailbox_write(scenario);
+  scenario.cluster.get_shelf(0).power_off();
+  for (const size_t index : {1, 2}) set_disk_latency(scenario, index, 300ms);
+  scenario.owner.power_on();
+  scenario.run_until_probe("takeover.reserved");
+  scenario.cluster.get_shelf(0).power_on();
+  scenario.run_until_probe("mailbox.late_newer_record");
+  scenario.set_shelf_conditions({});
+  RunResult result = scenario.finish_run();
+  EXPECT_EQ(result.violation, std::nullopt);
+  EXPECT_EQ(result.probe_counts["mailbox.repair_started"], 0);
+}
+
 TEST(PowerLossTest, EitherControllerAloneRecoversRepeatedly) {
   expect_no_violation([](Scenario& scenario, size_t controller_index) {
     for (size_t round = 0; round < 4; ++round) {
