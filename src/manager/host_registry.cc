@@ -23,6 +23,14 @@ Status check_unique_nqn(const HostRecords& hosts, const proto::HostRecord& host)
   return {};
 }
 
+// A stored record that the pools refuse would fail every later synchronization.
+Status check_host_count(const HostRecords& hosts, const std::string& name) {
+  if (hosts.size() < kMaxHostCount || hosts.contains(name)) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the cluster has its limit of {} host names; reuse the name of a deleted host",
+                    kMaxHostCount);
+}
+
 }  // namespace
 
 Result<HostRecords> HostRegistry::list_hosts() {
@@ -91,9 +99,11 @@ Result<std::optional<proto::HostRecord>> HostRegistry::attempt_update(const std:
   const Result<StoredValue> state = store_.read_key(kStateKey);
   Result<HostRecords> hosts = state ? list_hosts() : forward_error(state);
   if (!hosts) return forward_error(hosts);
+  const Status count_status = check_host_count(*hosts, name);
   proto::HostRecord& host = (*hosts)[name];
   host.set_name(name);
   Status status = update(host);
+  if (status) status = count_status;
   if (status) status = validate_host_record(host);
   if (status) status = check_unique_nqn(*hosts, host);
   if (!status) return forward_error(status);
