@@ -14,6 +14,7 @@ AccessView build_access_view(const PoolState& state) {
     if (is_host_deleted(record)) continue;
     HostView& host = view.hosts.emplace_back();
     host.record = record;
+    if (!can_be_stock_host(record)) continue;
     for (const Volume& volume : access.select_mapped_volumes(record.credential_id(), "")) {
       const CredentialId id = record.credential_id();
       const bool is_refused = !access.check_stock_request(id, volume.id(), /*is_write=*/false);

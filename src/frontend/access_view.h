@@ -29,7 +29,7 @@ using MappedVolumes = std::map<VolumeId, MappedVolume>;
 
 struct HostView {
   proto::HostRecord record;
-  MappedVolumes volumes;
+  MappedVolumes volumes;  // Empty unless can_be_stock_host(record).
 };
 
 // A copy of a pool's registered hosts and their volumes. It is never changed, so any thread may

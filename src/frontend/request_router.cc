@@ -139,6 +139,10 @@ const std::shared_ptr<const AccessView>& RequestRouter::get_access_view() {
   return access_view_;
 }
 
+const HostTable* RequestRouter::find_hosts() const {
+  return state_ == nullptr ? nullptr : &state_->get_access().get_hosts();
+}
+
 void RequestRouter::set_pool_state(const PoolState* state) {
   if (state != nullptr) publish_target_uuid();
   if (std::exchange(state_, state) != state) access_view_.reset();

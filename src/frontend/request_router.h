@@ -6,6 +6,7 @@
 #include "frontend/host_front_end.h"
 #include "frontend/pool_port.h"
 #include "frontend/target_directory.h"
+#include "pool/access/host_table.h"
 #include "runtime/periodic_timer.h"
 
 namespace pairstore {
@@ -29,6 +30,8 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   void detach_pool() { server_ = nullptr; }
   // Also runs every detection.heartbeat_interval.
   void update_paths();
+  // Returns null while this controller's copy of the pool's state may be out of date.
+  [[nodiscard]] const HostTable* find_hosts() const;
 
   std::unique_ptr<RequestChannel> open_channel(const Principal& principal, HostKind host_kind,
                                                RequestChannel::ReplyCallback on_reply) override;

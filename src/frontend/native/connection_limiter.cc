@@ -1,5 +1,7 @@
 #include "frontend/native/connection_limiter.h"
 
+#include "protocol/host_rules.h"
+
 namespace pairstore {
 namespace {
 
@@ -9,11 +11,12 @@ constexpr uint64_t kInvalidCredentialDivisor = 4;
 }  // namespace
 
 Result<ConnectionSlot> ConnectionLimiter::acquire_slot(const Principal& principal,
-                                                       const AccessView* view) {
-  if (view != nullptr) {
+                                                       const HostTable* hosts) {
+  if (hosts != nullptr) {
     valid_credential_ids_.emplace();
-    for (const HostView& host : view->hosts)
-      valid_credential_ids_->insert(host.record.credential_id());
+    for (const auto& [name, host] : hosts->get_records()) {
+      if (!is_host_deleted(host)) valid_credential_ids_->insert(host.credential_id());
+    }
   }
   const CredentialId credential_id = principal.credential_id;
   const bool is_registered = !principal.is_administrator();

@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 #include "config/settings.h"
-#include "frontend/access_view.h"
+#include "pool/access/host_table.h"
 #include "protocol/principal.h"
 
 namespace pairstore {
@@ -23,8 +23,8 @@ class ConnectionLimiter {
  public:
   explicit ConnectionLimiter(const Settings::Connections& settings) : settings_(settings) {}
 
-  // Fails with kUnavailable at a limit. view is null if the pool's hosts are not known now.
-  Result<ConnectionSlot> acquire_slot(const Principal& principal, const AccessView* view);
+  // Fails with kUnavailable at a limit. hosts is null if the pool's hosts are not known now.
+  Result<ConnectionSlot> acquire_slot(const Principal& principal, const HostTable* hosts);
 
  private:
   [[nodiscard]] bool is_valid(CredentialId credential_id) const;
@@ -34,7 +34,7 @@ class ConnectionLimiter {
   const Settings::Connections& settings_;
   // By credential and not by name, so that a revoked credential cannot exclude its successor.
   std::map<CredentialId, uint64_t> counts_;
-  std::optional<std::set<CredentialId>> valid_credential_ids_;  // From the last view.
+  std::optional<std::set<CredentialId>> valid_credential_ids_;  // From the last table.
 };
 
 }  // namespace pairstore

@@ -5,11 +5,15 @@
 namespace pairstore {
 namespace {
 
-AccessView make_view(std::initializer_list<CredentialId> credential_ids) {
-  AccessView view;
-  for (const CredentialId id : credential_ids)
-    view.hosts.emplace_back().record.set_credential_id(id);
-  return view;
+HostTable make_hosts(std::initializer_list<CredentialId> credential_ids) {
+  HostTable hosts;
+  for (const CredentialId id : credential_ids) {
+    proto::HostRecord host;
+    host.set_name(fmt::format("host{}", id));
+    host.set_credential_id(id);
+    EXPECT_TRUE(hosts.put_host(host));
+  }
+  return hosts;
 }
 
 TEST(ConnectionLimiterTest, RevokedCredentialHoldsNoSlotOfOtherHosts) {
@@ -19,18 +23,18 @@ TEST(ConnectionLimiterTest, RevokedCredentialHoldsNoSlotOfOtherHosts) {
   const Principal revoked{"alpha", 1};
   const Principal other{"beta", 2};
   std::vector<ConnectionSlot> slots;
-  const auto count_new_slots = [&](const Principal& principal, const AccessView* view) {
+  const auto count_new_slots = [&](const Principal& principal, const HostTable* hosts) {
     const size_t previous_count = slots.size();
-    while (auto slot = limiter.acquire_slot(principal, view)) slots.push_back(*slot);
+    while (auto slot = limiter.acquire_slot(principal, hosts)) slots.push_back(*slot);
     return slots.size() - previous_count;
   };
-  const AccessView before = make_view({1, 2});
-  const AccessView after = make_view({2});
+  const HostTable before = make_hosts({1, 2});
+  const HostTable after = make_hosts({2});
   ASSERT_EQ(count_new_slots(revoked, &before), 8);
   ASSERT_EQ(count_new_slots(other, &before), 0);
   EXPECT_EQ(count_new_slots(other, &after), 8);
 
-  // New connections of the revoked credential are bounded, also while the view is unknown.
+  // New connections of the revoked credential are bounded, also while the hosts are unknown.
   slots.clear();
   EXPECT_EQ(count_new_slots(revoked, nullptr), 3);
   EXPECT_EQ(count_new_slots(other, nullptr), 8);
