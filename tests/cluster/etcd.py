@@ -9,6 +9,7 @@ import threading
 from harness.api import get_address, send_http_request
 
 ROOT_PREFIX = "/pairstore/1/"
+MAX_TRANSACTION_SIZE = 128
 
 
 def send_range_request(cluster, method, prefix):
@@ -85,3 +86,16 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
             self.send_header("Connection", "close")
             self.end_headers()
             self.wfile.write(response)
+
+
+def write_keys(cluster, values):
+    """Store a dictionary of bytes by key, in transactions of etcd's maximum size."""
+    requests = [
+        {"request_put": {"key": base64.b64encode((ROOT_PREFIX + key).encode()).decode(),
+                         "value": base64.b64encode(value).decode()}}
+        for key, value in values.items()]
+    address = get_address(cluster, "etcd")
+    for index in range(0, len(requests), MAX_TRANSACTION_SIZE):
+        body = json.dumps({"success": requests[index:index + MAX_TRANSACTION_SIZE]})
+        status, response = send_http_request(address, "POST", "/v3/kv/txn", body.encode(), {})
+        assert status == 200, response

@@ -1,56 +1,23 @@
 """Malformed frames and wrong secrets get an error and do not disturb the load."""
 
 import contextlib
-import hmac
 import itertools
 import random
 import shutil
-import socket
-import struct
 import tomllib
 
 from harness.cluster import CONTROLLERS, SHELVES, Cluster
-from harness.waiting import DEFAULT_TIMEOUT_SECONDS
+from harness.native_protocol import (
+    CLIENT_PROOF_FRAME,
+    ERROR_FRAME,
+    FRAME_HEADER,
+    HELLO_FRAME,
+    FrameSocket,
+    encode_frame,
+)
 
-FRAME_HEADER = struct.Struct("<II")
-HELLO_FRAME, CHALLENGE_FRAME, CLIENT_PROOF_FRAME, SERVER_PROOF_FRAME, ERROR_FRAME = range(1, 6)
 # By node kind: each service that it offers to clients, with the frame type of a request.
 SERVICES = {"controllers": [(1, 16), (3, 32)], "shelves": [(7, 96)]}
-
-
-class FrameSocket(contextlib.AbstractContextManager):
-    def __init__(self, address):
-        host, port = address.split(":")
-        with socket.create_connection((host, port), DEFAULT_TIMEOUT_SECONDS) as connection:
-            self.stream = connection.makefile("rwb")
-
-    def __exit__(self, *exception_info):
-        self.stream.close()
-
-    def send_bytes(self, data):
-        self.stream.write(data)
-        self.stream.flush()
-
-    def receive_frame(self, expected_type):
-        """Skip frames of other types and return the body of the first one of expected_type."""
-        while True:
-            size, frame_type = FRAME_HEADER.unpack(self.stream.read(FRAME_HEADER.size))
-            body = self.stream.read(size)
-            if frame_type == expected_type:
-                return body
-
-    def authenticate(self, secret, service, node_name, pool_name):
-        hello = struct.pack("<IBxH32x", 1, service, len(node_name))
-        hello += (node_name + pool_name).encode()
-        self.send_bytes(encode_frame(HELLO_FRAME, hello))
-        transcript = hello + self.receive_frame(CHALLENGE_FRAME)
-        message = b"pairstore handshake" + struct.pack("<I", CLIENT_PROOF_FRAME) + transcript
-        self.send_bytes(encode_frame(CLIENT_PROOF_FRAME, hmac.digest(secret, message, "sha256")))
-        self.receive_frame(SERVER_PROOF_FRAME)
-
-
-def encode_frame(frame_type, body):
-    return FRAME_HEADER.pack(len(body), frame_type) + body
 
 
 def read_pair_config(cluster):

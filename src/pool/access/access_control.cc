@@ -15,6 +15,7 @@ Status AccessControl::load(const proto::AccessState& state) {
   writer_sessions_.load(state);
   mappings_by_credential_.clear();
   mappings_by_volume_.clear();
+  mapping_count_ = 0;
   for (const proto::HostRecord& host : state.hosts()) {
     if (Status status = hosts_.put_host(host); !status) return status;
   }
@@ -41,6 +42,11 @@ void AccessControl::save(proto::AccessState& state) const {
     entry.set_id(volume.id());
     *entry.mutable_access() = std::move(access);
   }
+}
+
+bool AccessControl::has_mapping(VolumeId volume_id, const std::string& host_name) const {
+  const auto mappings = mappings_by_volume_.find(volume_id);
+  return mappings != mappings_by_volume_.end() && mappings->second.contains(host_name);
 }
 
 std::string_view AccessControl::get_host_name(CredentialId credential_id) const {
@@ -477,11 +483,12 @@ void AccessControl::add_mapping(VolumeId volume_id, const std::string& host_name
   const proto::HostRecord* host = hosts_.find_by_name(host_name);
   if (host == nullptr) return;
   mappings_by_credential_[host->credential_id()][volume_id] = options;
-  mappings_by_volume_[volume_id][host_name] = options;
+  if (mappings_by_volume_[volume_id].insert_or_assign(host_name, options).second) ++mapping_count_;
 }
 
 void AccessControl::remove_mapping(VolumeId volume_id, const std::string& host_name) {
   if (mappings_by_volume_[volume_id].erase(host_name) == 0) return;
+  --mapping_count_;
   if (const proto::HostRecord* host = hosts_.find_by_name(host_name)) {
     mappings_by_credential_[host->credential_id()].erase(volume_id);
   }

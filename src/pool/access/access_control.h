@@ -30,6 +30,8 @@ class AccessControl {
 
   [[nodiscard]] const HostTable& get_hosts() const { return hosts_; }
   [[nodiscard]] const WriterClaims& get_claims() const { return claims_; }
+  [[nodiscard]] size_t get_mapping_count() const { return mapping_count_; }
+  [[nodiscard]] bool has_mapping(VolumeId volume_id, const std::string& host_name) const;
   // Returns an empty name for an unknown or revoked credential.
   [[nodiscard]] std::string_view get_host_name(CredentialId credential_id) const;
   // See protocol/writer_name.h. Requires an open session.
@@ -121,6 +123,7 @@ class AccessControl {
   absl::flat_hash_map<CredentialId, absl::btree_map<VolumeId, MappingOptions>>
       mappings_by_credential_;
   absl::flat_hash_map<VolumeId, std::map<std::string, MappingOptions>> mappings_by_volume_;
+  size_t mapping_count_ = 0;
 };
 
 }  // namespace pairstore

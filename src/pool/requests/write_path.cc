@@ -3,6 +3,7 @@
 #include "base/audit.h"
 #include "base/test_hooks.h"
 #include "pool/access/access_changes.h"
+#include "pool/requests/mapping_limit.h"
 #include "protocol/frame.h"
 
 namespace pairstore {
@@ -111,6 +112,7 @@ AdmissionResult WritePath::try_execute_command(const RequestContext& context, By
   }
   Status status = AccessControl::check_command(context.credential_id, *host_command);
   if (status) status = exports_.check_command(*host_command);
+  if (status) status = check_mapping_limit(state_, pool_.get_pool(), *host_command);
   const auto space = status ? space_.try_admit_command(*host_command) : forward_error(status);
   if (!space) {
     refuse_request(context, space.error());
