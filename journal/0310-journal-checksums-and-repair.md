@@ -56,3 +56,8 @@ attempt now judges only the ranges that it has not restored, and ends when none 
 Looking for valid records after the damaged one cannot expose damage to the last record, and a mirror that is
 killed in `memcpy` can leave such records too. The region's header now holds the last acknowledged epoch and LSN,
 written with plain stores before each acknowledgement.
+
+A new owner first raised that position to the end of the chain that it had adopted. In one of 200,000 seeds (172718
+at `8b803ec`), a flip then hit an inherited record that nobody had acknowledged or copied, and recovery reported a gap.
+A journal that the fallback names now keeps its own position. Reading that code showed the opposite error: a resync
+lowered the position of a journal whose records a fallback still relied on, which hid damage to them.

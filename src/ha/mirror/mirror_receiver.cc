@@ -4,6 +4,17 @@
 #include "journal/position_encoding.h"
 
 namespace pairstore {
+namespace {
+
+// A resync starts at the checkpoint, but a fallback can still rely on the retained records after
+// it, so damage to those must stay detectable.
+void record_acknowledged_position(JournalRegion& journal, const JournalPosition& position) {
+  if (journal.get_retained_journal_id() == 0 || position > journal.get_acknowledged_position()) {
+    journal.set_acknowledged_position(position);
+  }
+}
+
+}  // namespace
 
 MirrorReceiver::MirrorReceiver(const NodeContext& node, std::unique_ptr<Connection> connection,
                                Callback<> on_change)
@@ -58,7 +69,7 @@ Status MirrorReceiver::accept() {
   if (!start_.is_continuation()) {
     record_probe("mirror.resync_accepted");
     replica_.is_indexed = false;
-    replica_.journal.set_acknowledged_position(start);
+    record_acknowledged_position(replica_.journal, start);
     replica_.journal.set_journal_id(start_.journal_id());
     replica_.get_ring().reset(start);
     const std::string metadata = std::move(*start_.mutable_checkpoint_metadata());
@@ -174,7 +185,7 @@ void MirrorReceiver::send_acknowledgement() {
       kMaxPolledBatchSize) {
     node_.runtime.request_polling();
   }
-  replica_.journal.set_acknowledged_position(replica_.get_ring().get_head());
+  record_acknowledged_position(replica_.journal, replica_.get_ring().get_head());
   const MirrorAck ack{.head_offset = replica_.get_ring().get_head().offset, .check_id = check_id_};
   connection_->send_frame(FrameType::kMirrorAck, {view_struct_bytes(ack)});
 }

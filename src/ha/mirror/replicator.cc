@@ -20,6 +20,18 @@ void report_committed_requests(const NodeContext& node, Lsn previous_lsn, Lsn la
   }
 }
 
+// Returns a position that no record acknowledged in an earlier epoch exceeds. A journal that the
+// fallback names took part in each of those commits, so it knows a lower one than the record does,
+// and damage to a later record is no gap.
+JournalPosition get_inherited_position(const JournalRegion& journal,
+                                       const proto::MailboxRecord& record) {
+  const JournalPosition committed = decode_position(record.committed());
+  const JournalPosition acknowledged = journal.get_acknowledged_position();
+  const bool is_exact = acknowledged.lsn != 0 && std::ranges::count(record.fallback().journal_ids(),
+                                                                    journal.get_journal_id()) > 0;
+  return is_exact ? std::min(acknowledged, committed) : committed;
+}
+
 }  // namespace
 
 Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks callbacks)
@@ -28,6 +40,7 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
       mailbox_(mailbox),
       callbacks_(std::move(callbacks)),
       feature_level_(get_feature_level(mailbox.get_record())),
+      inherited_position_(get_inherited_position(node.replica.journal, mailbox.get_record())),
       disk_log_(node.runtime, ring_, mailbox.get_reservation(),
                 node.logger.make_event_logger("disk"),
                 [this] {
@@ -288,9 +301,7 @@ void Replicator::advance_commit() {
     committed = flushed_positions_.front();
     flushed_positions_.pop_front();
   }
-  // An earlier owner may have acknowledged every record up to the mailbox's position.
-  node_.replica.journal.set_acknowledged_position(
-      std::max(committed, decode_position(mailbox_.get_record().committed())));
+  node_.replica.journal.set_acknowledged_position(std::max(committed, inherited_position_));
   if (kHasTestHooks) report_committed_requests(node_, previous_lsn, committed.lsn);
   callbacks_.on_progress();
 }

@@ -63,6 +63,7 @@ class Replicator final : public Replication {
   Mailbox& mailbox_;
   Callbacks callbacks_;
   FeatureLevel feature_level_;
+  JournalPosition inherited_position_;  // Earlier owners have acknowledged no later record.
   DiskLogWriter disk_log_;
   std::unique_ptr<MirrorSender> mirror_;
   std::string last_mirror_failure_;

@@ -42,11 +42,15 @@ class JournalDamageTest : public testing::Test {
     for (std::byte& value : data)
       value = static_cast<std::byte>(world.get_random().draw_below(256));
     ASSERT_TRUE(world.run_task(write_volume(client, volume_id, 0, data)));
+    payload_offset = find_in_owner_journal(data);
+  }
+
+  uint64_t find_in_owner_journal(const Bytes& payload) {
     const std::string path =
         cluster.get_pool().get_pair().controllers[kOwnerIndex].directory + "/journal";
     SimulatedFile& file = owner.get_machine().get_storage().get_file(path);
     const Bytes ring = file.read_bytes(kBlockSize, file.get_size() - kBlockSize);
-    payload_offset = std::ranges::search(ring, data).begin() - ring.begin();
+    return std::ranges::search(ring, payload).begin() - ring.begin();
   }
 
   void damage_sector(size_t controller_index, uint64_t sector_index = kDamagedSectorIndex) {
@@ -229,6 +233,60 @@ TEST_F(JournalDamageTest, StoppedControllersWithDifferentDamagedRecordsRecover) 
   owner.start();
   partner.start();
   EXPECT_EQ(read_data(), data);
+}
+
+TEST_F(JournalDamageTest, DamageToAnInheritedUnacknowledgedRecordIsNoGap) {
+  const Bytes unmirrored_data(kBlockSize, std::byte{0x5a});
+  partner.get_process().freeze();
+  const auto write = write_volume(client, volume_id, data.size(), unmirrored_data);
+  world.run_for(10ms);
+  ASSERT_TRUE(write.is_running());
+  owner.kill();
+  partner.kill();
+  const uint64_t unmirrored_offset = find_in_owner_journal(unmirrored_data);
+  get_test_hooks().on_probe = [&](std::string_view name) {
+    if (name != "takeover.serving" || get_test_hooks().probe_counts[name] > 1) return;
+    flip_journal_bit(cluster, kOwnerIndex, unmirrored_offset, 0);
+  };
+  get_test_hooks().probe_counts.clear();
+  owner.start();
+  world.run_for(2s);
+  partner.start();
+  EXPECT_TRUE(cluster.wait_until_healthy());
+  get_test_hooks().on_probe = nullptr;
+  ASSERT_EQ(get_test_hooks().probe_counts["journal.uncommitted_record_damaged"], 1);
+  ASSERT_TRUE(cluster.find_owner());
+  EXPECT_EQ(read_data(), data);
+}
+
+TEST_F(JournalDamageTest, DamageToARecordThatAResyncRetainedIsNoSilentLoss) {
+  const auto set_log_failure_probability = [this](double probability) {
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      cluster.get_shelf(index).get_storage().get_conditions() = {
+          .write_failure_probability = probability, .failing_path_substring = "log"};
+    }
+  };
+  owner.kill();
+  partner.kill();
+  set_log_failure_probability(1);
+  owner.start();
+  ASSERT_TRUE(cluster.poll_until([this] { return cluster.find_owner().has_value(); }));
+  world.get_network().set_all_conditions({.window_size = kKiB});  // Slows the resync.
+  const uint64_t& resync_count = get_test_hooks().probe_counts["mirror.resync_accepted"];
+  const uint64_t initial_count = resync_count;
+  partner.start();
+  ASSERT_TRUE(world.run_until([&] { return resync_count > initial_count; }, 20s));
+  partner.kill();
+  owner.power_off();
+  set_log_failure_probability(0);
+  world.get_network().set_all_conditions({});
+
+  damage_sector(kPartnerIndex);
+  partner.start();
+  world.run_for(3s);
+  const Status status = world.run_task(cluster.take_over_from_disk_log(kPartnerIndex));
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kDataLoss);
 }
 
 }  // namespace
