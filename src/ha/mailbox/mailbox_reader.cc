@@ -8,11 +8,6 @@ namespace {
 // Bounds the requests that accumulate at a slow shelf.
 constexpr size_t kMaxPendingCount = 64;
 
-struct ReadRound {
-  ShelfStates states;
-  size_t pending_count = 0;
-};
-
 }  // namespace
 
 MailboxReader::MailboxReader(Clock& clock, const PoolLocator& pool, ShelfClients& shelves,
@@ -28,10 +23,8 @@ MailboxReader::MailboxReader(Clock& clock, const PoolLocator& pool, ShelfClients
         }
       }) {}
 
-Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
-  const ShelfVersions versions_before_read = known_versions_;
-  const Uuid pool_uuid_before_read = get_journal_pool_uuid();
-  const auto round = std::make_shared<ReadRound>();
+std::shared_ptr<MailboxReader::ReadRound> MailboxReader::send_inspect_requests() {
+  auto round = std::make_shared<ReadRound>();
   for (size_t index = 0; index < kShelfCount; ++index) {
     ShelfClient& shelf = *shelves_[index];
     if ((!shelf.is_connected() && !shelf.is_starting()) ||
@@ -51,7 +44,13 @@ Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
                          reply_condition_.notify_all();
                        });
   }
+  return round;
+}
 
+Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
+  const ShelfVersions versions_before_read = known_versions_;
+  const Uuid pool_uuid_before_read = get_journal_pool_uuid();
+  const std::shared_ptr<ReadRound> round = send_inspect_requests();
   while (true) {
     Result<MailboxQuorum> quorum =
         find_mailbox_quorum(pool_, round->states, versions_before_read, pool_uuid_before_read);

@@ -39,6 +39,13 @@ class MailboxReader {
     bool has_seen_heartbeat = false;  // Under the reservation in state.
   };
 
+  struct ReadRound {
+    ShelfStates states;
+    size_t pending_count = 0;
+  };
+
+  // The returned round receives the replies as they arrive.
+  std::shared_ptr<ReadRound> send_inspect_requests();
   [[nodiscard]] proto::MailboxRecord find_newest_record(proto::MailboxRecord newest) const;
   [[nodiscard]] JournalOrigin identify_journal(const ShelfStates& states) const;
   void assign_missing_journal_pool_uuid(const ShelfStates& states);
