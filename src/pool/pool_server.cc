@@ -19,7 +19,7 @@ PoolServer::PoolServer(Dependencies dependencies)
                      .on_checkpoint =
                          [this] {
                            space_.update_promises();
-                           admission_.admit_queued_requests();
+                           admission_.handle_checkpoint();
                          }}),
       space_({.clock = dependencies.clock,
               .pool = dependencies.pool,
@@ -54,6 +54,7 @@ PoolServer::PoolServer(Dependencies dependencies)
       admission_({.clock = dependencies.clock,
                   .state = dependencies.state,
                   .writer = writer_,
+                  .replication = dependencies.replication,
                   .checkpointer = checkpointer_,
                   .exports = exports_,
                   .read_path = read_path_,
@@ -153,6 +154,7 @@ void PoolServer::set_writes_paused(bool is_paused) {
 void PoolServer::handle_replication_progress() {
   replies_.send_ready_replies();
   checkpointer_.handle_commit();
+  admission_.handle_commit();
 }
 
 }  // namespace pairstore

@@ -69,6 +69,10 @@ struct ShelfRequest {
 };
 static_assert(FixedLayout<ShelfRequest> && sizeof(ShelfRequest) == 40);
 
+// A ShelfReply with this request_id answers nothing. Its payload is the uint64_t ID of a request
+// that waits for a slow but working device, and whose timeout starts again.
+inline constexpr uint64_t kProgressNoticeId = 0;
+
 // The body of a kShelfReply frame, followed by the payload, or by the message of an error.
 struct ShelfReply {
   uint64_t request_id;

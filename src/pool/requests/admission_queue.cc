@@ -13,6 +13,8 @@ constexpr Duration kMaxUndeferredDelay = std::chrono::milliseconds(20);
 constexpr uint64_t kMaxExemptBytes = 256 * kMiB;
 constexpr Duration kYieldReportDuration = std::chrono::minutes(1);
 constexpr Duration kMinPacingWindow = std::chrono::milliseconds(50);
+// Pacing charges a request at most the time of its bytes at this rate, or kMinPacingWindow.
+constexpr uint64_t kMinPacedBytesPerSecond = 512 * kKiB;
 constexpr Duration kPacingBurst = std::chrono::milliseconds(1);
 // Paced requests are admitted this far ahead of the rate, so that they share system calls.
 constexpr Duration kPacingInterval = std::chrono::milliseconds(1);
@@ -35,6 +37,7 @@ AdmissionQueue::AdmissionQueue(const Dependencies& dependencies)
     : dependencies_(dependencies),
       clock_(dependencies.clock),
       catalog_(dependencies.state.get_catalog()),
+      commit_window_(dependencies.replication.get_committed_position().offset),
       timer_(clock_.create_timer([this] { admit_queued_requests(); })) {}
 
 bool AdmissionQueue::submit_request(const RequestContext& context, RequestPayload payload) {
@@ -70,6 +73,19 @@ void AdmissionQueue::admit_queued_requests() {
   fair_queue_.resume_volumes();
   admit_in_fair_order();
   release_limited_requests();
+}
+
+void AdmissionQueue::handle_commit() {
+  commit_window_.record_commit(dependencies_.replication.get_committed_position().offset,
+                               clock_.get_wake_time());
+  if (std::exchange(is_waiting_for_commit_, false)) schedule_admission();
+}
+
+void AdmissionQueue::handle_checkpoint() {
+  // A cost that was charged while the checkpoint was blocked must not outlast it.
+  if (pacing_ && pacing_->get_delay(clock_.get_time()) > kMinPacingWindow) pacing_.reset();
+  large_request_cost_ = {};
+  admit_queued_requests();
 }
 
 void AdmissionQueue::set_paused(bool is_paused) {
@@ -178,8 +194,9 @@ void AdmissionQueue::admit_request(QueuedRequest& request, uint64_t weight) {
   }
   AdmissionResult result = AdmissionResult::kPoolMustWait;
   if (fair_queue_.is_next(header.volume_id, request.payload.size(), weight)) {
-    result =
-        try_admit_request(request, fair_queue_.is_empty() ? kPacingInterval : kMaxOvertakingLead);
+    const bool is_small = request.payload.size() <= CheckpointPriority::kMaxSmallRequestSize;
+    const Duration max_lead = fair_queue_.is_empty() ? kPacingInterval : kMaxOvertakingLead;
+    result = try_admit_request(request, is_small ? max_lead + large_request_cost_ : max_lead);
   }
   if (result == AdmissionResult::kAdmitted) {
     fair_queue_.record_bypass(request.payload.size(), weight);
@@ -215,6 +232,12 @@ void AdmissionQueue::admit_in_fair_order() {
 AdmissionResult AdmissionQueue::try_admit_request(const QueuedRequest& request, Duration max_lead) {
   if (is_paused_) return AdmissionResult::kPoolMustWait;
   const HostRequest& header = request.context.request;
+  if (commit_window_.is_full(dependencies_.state.get_ring().get_head().offset,
+                             clock_.get_wake_time())) {
+    record_probe("write.waits_for_commit");
+    is_waiting_for_commit_ = true;
+    return AdmissionResult::kPoolMustWait;
+  }
   if (pacing_ && pacing_->get_delay(clock_.get_wake_time()) > max_lead) {
     record_probe("write.paced");
     schedule_admission_at(pacing_->get_ready_time());
@@ -255,9 +278,14 @@ void AdmissionQueue::charge_pacing(uint64_t record_size) {
       static_cast<double>(record_size) /
       static_cast<double>(dependencies_.writer.get_available_bytes() + record_size);
   if (!pacing_) pacing_.emplace(kPacingBurst);
-  pacing_->charge_cost(
-      std::min(std::chrono::duration_cast<Duration>(pacing_window * share), kMinPacingWindow),
-      clock_.get_wake_time());
+  const Duration cost =
+      std::min(std::chrono::duration_cast<Duration>(pacing_window * share),
+               std::max(kMinPacingWindow, divide_by_rate(record_size, kMinPacedBytesPerSecond)));
+  if (cost > kMaxOvertakingLead &&
+      record_size > get_record_size(CheckpointPriority::kMaxSmallRequestSize)) {
+    large_request_cost_ = cost;
+  }
+  pacing_->charge_cost(cost, clock_.get_wake_time());
 }
 
 void AdmissionQueue::remove_cancelled_requests() {

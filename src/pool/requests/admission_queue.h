@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "pool/requests/commit_window.h"
 #include "pool/requests/limited_volume.h"
 #include "pool/requests/read_path.h"
 #include "pool/requests/write_path.h"
@@ -11,7 +12,7 @@ namespace pairstore {
 // The only place where a request waits before it is executed. It waits for, in this order:
 //
 //   1. its volume's IOPS and bandwidth limit (reads and writes);
-//   2. its turn in the fair order, the journal's pacing, and journal space;
+//   2. its turn in the fair order, the commit window, the journal's pacing, and journal space;
 //   3. a move that slows or holds its volume, and pool space.
 //
 // Reasons 1 and 3 delay only one volume. A request without a reason to wait is executed inside
@@ -27,6 +28,7 @@ class AdmissionQueue {
     Clock& clock;
     const PoolState& state;
     const JournalWriter& writer;
+    const Replication& replication;
     Checkpointer& checkpointer;
     const ExportTracker& exports;
     ReadPath& read_path;
@@ -41,8 +43,12 @@ class AdmissionQueue {
   bool submit_request(const RequestContext& context, RequestPayload payload);
   // Answers the connection's waiting requests with kCancelled, after the call has returned.
   void cancel_requests(uint64_t connection_id);
-  // Call when a reason to wait may have ended, such as after a checkpoint.
+  // Call when a reason to wait may have ended, such as after a change of limits.
   void admit_queued_requests();
+  // Call when the committed position may have advanced.
+  void handle_commit();
+  // Admits requests at the rate that the freed journal space allows.
+  void handle_checkpoint();
   // Calls admit_queued_requests() from the event loop.
   void schedule_admission() { schedule_admission_at(TimePoint::min()); }
   // While paused, nothing is journaled.
@@ -82,6 +88,9 @@ class AdmissionQueue {
 
   FairQueue fair_queue_;
   std::optional<RateLimiter> pacing_;  // While the journal is more than half full.
+  Duration large_request_cost_{};      // What pacing_ charged for the last request that was large.
+  CommitWindow commit_window_;
+  bool is_waiting_for_commit_ = false;
   bool is_paused_ = false;
 
   uint64_t arrival_count_ = 0;

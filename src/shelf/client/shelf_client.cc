@@ -125,6 +125,14 @@ void ShelfClient::send_on_channel(Channel& channel, ShelfRequest request,
 
 void ShelfClient::handle_frame(Channel& channel, FrameType type, ByteSpan body) {
   const auto reply = consume_struct<ShelfReply>(body);
+  if (type == FrameType::kShelfReply && reply && reply->request_id == kProgressNoticeId &&
+      body.size() == sizeof(uint64_t)) {
+    const auto waiting = channel.pending_requests.find(consume_struct<uint64_t>(body).value_or(0));
+    if (waiting == channel.pending_requests.begin()) {
+      channel.oldest_request_inactivity.record_activity();
+    }
+    return;
+  }
   if (type != FrameType::kShelfReply || !reply ||
       !channel.pending_requests.contains(reply->request_id)) {
     disconnect(

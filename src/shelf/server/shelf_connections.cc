@@ -67,6 +67,14 @@ void ShelfConnections::send_reply(const ReceivedShelfRequest& request, Epoch res
   update_backpressure(entry);
 }
 
+void ShelfConnections::send_progress_notice(const ReceivedShelfRequest& request) {
+  const auto iterator = entries_.find(request.connection_id);
+  if (iterator == entries_.end()) return;
+  const ShelfReply notice{.request_id = kProgressNoticeId};
+  iterator->second.connection->send_frame(
+      FrameType::kShelfReply, {view_struct_bytes(notice), view_struct_bytes(request.request_id)});
+}
+
 size_t ShelfConnections::get_outstanding_count(uint64_t connection_id) const {
   return entries_.at(connection_id).outstanding_count;
 }

@@ -50,6 +50,8 @@ class ShelfConnections {
   // Does nothing if the connection has closed.
   void send_reply(const ReceivedShelfRequest& request, Epoch reserved_epoch,
                   const Result<ByteSpan>& result);
+  // See kProgressNoticeId. Does nothing if the connection has closed.
+  void send_progress_notice(const ReceivedShelfRequest& request);
 
   // get_outstanding_count() and close_connection() require an open connection.
   [[nodiscard]] size_t get_outstanding_count(uint64_t connection_id) const;

@@ -4,6 +4,7 @@
 #include "base/test_hooks.h"
 #include "protocol/endpoints.h"
 #include "runtime/periodic_timer.h"
+#include "shelf/server/device_queue.h"
 #include "shelf/server/disk_set.h"
 #include "shelf/server/spare_space.h"
 #include "shelf/server/write_throttle.h"
@@ -26,15 +27,19 @@ Status check_range(const ShelfDisk& disk, uint64_t offset, uint64_t length) {
   return {};
 }
 
-class PoolShelfServer final : public ShelfServer, private ShelfConnections::Handler {
+class PoolShelfServer final : public ShelfServer,
+                              private ShelfConnections::Handler,
+                              private DeviceQueue::Handler {
  public:
-  PoolShelfServer(Runtime& runtime, const Endpoint& endpoint)
+  PoolShelfServer(Runtime& runtime, const Endpoint& endpoint, Duration notice_interval)
       : runtime_(runtime),
         endpoint_(endpoint),
         logger_(fmt::format("{}/{}", endpoint.node_name, endpoint.pool_name)),
         disks_(runtime),
         connections_(*this),
-        throttle_(runtime, std::bind_front(&PoolShelfServer::admit_io, this)),
+        device_queue_(runtime, *this, notice_interval),
+        throttle_(runtime, std::bind_front(&PoolShelfServer::admit_io, this), notice_interval,
+                  std::bind_front(&PoolShelfServer::send_progress_notice, this)),
         control_condition_(runtime) {}
 
   Status start_serving(const PoolLocator& pool, size_t shelf_index) {
@@ -85,6 +90,7 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
   void handle_disconnect(uint64_t connection_id) override {
     erase_requests(control_queue_, connection_id);
     throttle_.drop_writes(connection_id);
+    device_queue_.drop_requests(connection_id);
   }
 
   void dispatch_request(const ReceivedShelfRequest& request, ByteSpan payload) {
@@ -156,17 +162,18 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
     const size_t length = is_read ? request.length : payload.size();
     if (auto status = check_range(disk, request.offset, length); !status) return status;
     (is_read ? statistics_.read_bytes : statistics_.written_bytes) += length;
-    if (is_read) {
-      disk.read(request.offset, length,
-                std::bind_front(&PoolShelfServer::send_reply, this, request));
-    } else {
-      const bool is_durable = request.opcode == ShelfOpcode::kWriteDurable;
+    device_queue_.add_request(request, payload);
+    return {};
+  }
+
+  Result<ShelfDisk*> prepare_transfer(const ShelfRequest& request) override {
+    if (auto status = disks_.check_session(request); !status) return forward_error(status);
+    Result<ShelfDisk*> disk = disks_.find_disk(request.disk_index);
+    if (disk && request.opcode != ShelfOpcode::kRead) {
       if (request.disk_index == kLogDiskIndex) disks_.record_log_write();
       report_shelf_write(request.epoch);
-      disk.write(request.offset, payload, is_durable ? Durability::kDurable : Durability::kVolatile,
-                 std::bind_front(&PoolShelfServer::send_status, this, request));
     }
-    return {};
+    return disk;
   }
 
   Task<> serve_control_requests() {
@@ -237,10 +244,14 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
     co_return state;
   }
 
-  void send_reply(const ReceivedShelfRequest& request, const Result<ByteSpan>& result) {
+  void send_reply(const ReceivedShelfRequest& request, const Result<ByteSpan>& result) override {
     ++statistics_.reply_count;
     if (!result) ++statistics_.error_count;
     connections_.send_reply(request, disks_.get_reserved_epoch(), result);
+  }
+
+  void send_progress_notice(const ReceivedShelfRequest& request) override {
+    connections_.send_progress_notice(request);
   }
 
   void send_status(const ReceivedShelfRequest& request, const Status& status) {
@@ -254,6 +265,7 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
   DiskSet disks_;
   std::optional<SpareSpace> spare_space_;
   ShelfConnections connections_;
+  DeviceQueue device_queue_;
   WriteThrottle throttle_;
   std::deque<QueuedShelfRequest> control_queue_;  // Bounded by the connections' limits.
   Condition control_condition_;
@@ -267,7 +279,8 @@ class PoolShelfServer final : public ShelfServer, private ShelfConnections::Hand
 
 Result<std::unique_ptr<ShelfServer>> start_shelf_server(Runtime& runtime, const PoolLocator& pool,
                                                         size_t shelf_index) {
-  auto server = std::make_unique<PoolShelfServer>(runtime, get_shelf_endpoint(pool, shelf_index));
+  auto server = std::make_unique<PoolShelfServer>(runtime, get_shelf_endpoint(pool, shelf_index),
+                                                  pool.get_settings().detection.shelf_timeout / 4);
   if (auto status = server->start_serving(pool, shelf_index); !status) return forward_error(status);
   return server;
 }

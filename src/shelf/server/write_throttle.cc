@@ -2,10 +2,14 @@
 
 namespace pairstore {
 
-WriteThrottle::WriteThrottle(Clock& clock, ReleaseCallback on_release)
+WriteThrottle::WriteThrottle(Clock& clock, ReleaseCallback on_release, Duration notice_interval,
+                             Callback<const ReceivedShelfRequest&> on_delay)
     : clock_(clock),
       on_release_(std::move(on_release)),
-      timer_(clock.create_timer([this] { release_due_writes(); })) {}
+      notice_interval_(notice_interval),
+      on_delay_(std::move(on_delay)),
+      timer_(clock.create_timer([this] { release_due_writes(); })),
+      notice_timer_(clock.create_timer([this] { report_delayed_writes(); })) {}
 
 void WriteThrottle::set_limit(uint64_t bytes_per_second) {
   bytes_per_second_ = bytes_per_second;
@@ -36,7 +40,14 @@ void WriteThrottle::release_due_writes() {
                               now);
     release_next_write();
   }
-  if (!queue_.empty()) timer_->start(rate_limiter_.get_delay(now));
+  if (queue_.empty()) return;
+  timer_->start(rate_limiter_.get_delay(now));
+  if (!notice_timer_->is_pending()) notice_timer_->start(notice_interval_);
+}
+
+void WriteThrottle::report_delayed_writes() {
+  for (const QueuedShelfRequest& write : queue_) on_delay_(write.request);
+  if (!queue_.empty()) notice_timer_->start(notice_interval_);
 }
 
 void WriteThrottle::release_next_write() {

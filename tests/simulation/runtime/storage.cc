@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/rate_limiter.h"
+
 namespace pairstore::simulation {
 
 // An operation takes effect after its latency, even if the process is frozen. Its callback then
@@ -95,10 +97,11 @@ class Storage::OpenFile final : public DiskFile {
   }
 
   void schedule_execution(uint64_t id) {
-    storage_.scheduler_.schedule_event(get_random().draw_duration(storage_.conditions_.latency),
-                                       [this, id, lifetime = std::weak_ptr(lifetime_)] {
-                                         if (!lifetime.expired()) execute_operation(id);
-                                       });
+    const Duration delay = storage_.enqueue_transfer(operations_.at(id).length) +
+                           get_random().draw_duration(storage_.conditions_.latency);
+    storage_.scheduler_.schedule_event(delay, [this, id, lifetime = std::weak_ptr(lifetime_)] {
+      if (!lifetime.expired()) execute_operation(id);
+    });
   }
 
   void execute_operation(uint64_t id) {
@@ -275,6 +278,14 @@ void Storage::close_files(const EventLoop& loop) {
 
 void Storage::lose_unsynced_writes() {
   for (const auto& [path, file] : files_) file->lose_unsynced_writes(scheduler_.get_random());
+}
+
+Duration Storage::enqueue_transfer(size_t length) {
+  if (conditions_.bytes_per_second == 0) return {};
+  const Duration now = scheduler_.get_elapsed_time();
+  transfer_end_time_ =
+      std::max(transfer_end_time_, now) + divide_by_rate(length, conditions_.bytes_per_second);
+  return transfer_end_time_ - now;
 }
 
 Status Storage::draw_status(const std::string& path, double failure_probability) {

@@ -13,6 +13,8 @@ namespace pairstore::simulation {
 struct DiskConditions {
   // Drawn per operation, so concurrent operations complete in any order.
   DurationRange latency{std::chrono::microseconds(50), std::chrono::microseconds(200)};
+  // Unless 0, the reads and writes of all files first pass one FIFO queue of this rate.
+  uint64_t bytes_per_second = 0;
   double read_failure_probability = 0;
   // A failed write may have been applied, without being durable.
   double write_failure_probability = 0;
@@ -75,10 +77,13 @@ class Storage {
   std::unique_ptr<MappedRegion> map_file(const std::string& path, uint64_t offset, size_t length);
   void close_files(const EventLoop& loop);
   void lose_unsynced_writes();
+  // Returns the time until the device has transferred length more bytes.
+  Duration enqueue_transfer(size_t length);
   Status draw_status(const std::string& path, double failure_probability);
 
   Scheduler& scheduler_;
   DiskConditions conditions_;
+  Duration transfer_end_time_{};
   bool is_stalled_ = false;
   WriteObserver write_observer_;
   uint64_t next_write_tag_ = 0;

@@ -1,0 +1,117 @@
+#include "shelf/server/device_queue.h"
+
+#include "base/test_hooks.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kMaxSmallReadSize = 16 * kKiB;
+
+size_t get_request_length(const ShelfRequest& request, ByteSpan payload) {
+  return request.opcode == ShelfOpcode::kRead ? request.length : payload.size();
+}
+
+}  // namespace
+
+// Transfers length bytes at position within request. data is the whole payload of a write.
+template <typename OnComplete>
+void DeviceQueue::start_transfer(const ShelfRequest& request, size_t position, size_t length,
+                                 ByteSpan data, OnComplete on_complete) {
+  const Result<ShelfDisk*> disk = handler_.prepare_transfer(request);
+  if (!disk) {
+    on_complete(forward_error(disk));
+    return;
+  }
+  const bool is_split = length < get_request_length(request, data);
+  auto finish = [this, is_split, transfer = window_.start_transfer(length, clock_.get_time()),
+                 on_complete = std::move(on_complete)](const Result<ByteSpan>& result) {
+    const TimePoint now = clock_.get_time();
+    window_.finish_transfer(transfer, now, /*is_limiting=*/is_split || !flows_.empty());
+    on_complete(result);
+    send_progress_notices(now);
+    start_queued_transfers();
+  };
+  if (request.opcode == ShelfOpcode::kRead) {
+    (*disk)->read(request.offset + position, length, std::move(finish));
+    return;
+  }
+  const bool is_durable = request.opcode == ShelfOpcode::kWriteDurable;
+  (*disk)->write(request.offset + position, data.subspan(position, length),
+                 is_durable ? Durability::kDurable : Durability::kVolatile,
+                 [finish = std::move(finish)](const Status& status) {
+                   finish(status ? Result<ByteSpan>() : forward_error(status));
+                 });
+}
+
+void DeviceQueue::add_request(const ReceivedShelfRequest& request, ByteSpan payload) {
+  const bool is_read = request.opcode == ShelfOpcode::kRead;
+  const size_t length = get_request_length(request, payload);
+  if (flows_.empty() && window_.can_start_transfer() && length <= window_.get_max_transfer_size()) {
+    start_transfer(request, 0, length, payload, [this, request](const Result<ByteSpan>& result) {
+      handler_.send_reply(request, result);
+    });
+    return;
+  }
+  record_probe("shelf.request_queued");
+  if (flows_.empty()) next_notice_time_ = clock_.get_time() + notice_interval_;
+  Flow& flow = flows_[{request.disk_index, is_read, is_read && length <= kMaxSmallReadSize}];
+  flow.served_bytes = std::max(flow.served_bytes, virtual_time_);
+  flow.operations.push_back(std::make_shared<Operation>(
+      Operation{.request = request, .data = is_read ? Bytes(length) : copy_bytes(payload)}));
+  start_queued_transfers();
+}
+
+void DeviceQueue::drop_requests(uint64_t connection_id) {
+  for (auto& [key, flow] : flows_) {
+    std::erase_if(flow.operations, [connection_id](const std::shared_ptr<Operation>& operation) {
+      return operation->request.connection_id == connection_id;
+    });
+  }
+  std::erase_if(flows_, [](const auto& entry) { return entry.second.operations.empty(); });
+}
+
+void DeviceQueue::start_queued_transfers() {
+  while (!flows_.empty() && window_.can_start_transfer()) {
+    const auto entry = std::ranges::min_element(
+        flows_, {}, [](const auto& candidate) { return candidate.second.served_bytes; });
+    Flow& flow = entry->second;
+    const std::shared_ptr<Operation> operation = flow.operations.front();
+    const size_t position = operation->started_bytes;
+    const size_t length =
+        std::min(operation->data.size() - position, window_.get_max_transfer_size());
+    virtual_time_ = flow.served_bytes;
+    flow.served_bytes += length;
+    operation->started_bytes += length;
+    if (operation->started_bytes == operation->data.size()) flow.operations.pop_front();
+    if (flow.operations.empty()) flows_.erase(entry);
+    start_transfer(operation->request, position, length, operation->data,
+                   [this, operation, position, length](const Result<ByteSpan>& result) {
+                     finish_part(*operation, position, length, result);
+                   });
+  }
+}
+
+void DeviceQueue::finish_part(Operation& operation, size_t position, size_t length,
+                              const Result<ByteSpan>& result) {
+  if (result) {
+    std::ranges::copy(*result, operation.data.data() + position);
+  } else if (operation.status) {
+    operation.status = forward_error(result);
+  }
+  operation.finished_bytes += length;
+  if (operation.finished_bytes < operation.data.size()) return;
+  const bool is_read = operation.request.opcode == ShelfOpcode::kRead;
+  const ByteSpan payload = is_read ? ByteSpan(operation.data) : ByteSpan();
+  handler_.send_reply(operation.request, operation.status ? Result<ByteSpan>(payload)
+                                                          : forward_error(operation.status));
+}
+
+void DeviceQueue::send_progress_notices(TimePoint now) {
+  if (flows_.empty() || now < next_notice_time_) return;
+  next_notice_time_ = now + notice_interval_;
+  for (const auto& [key, flow] : flows_) {
+    for (const auto& operation : flow.operations) handler_.send_progress_notice(operation->request);
+  }
+}
+
+}  // namespace pairstore

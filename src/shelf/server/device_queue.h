@@ -1,0 +1,73 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "shelf/server/device_window.h"
+#include "shelf/server/shelf_connections.h"
+#include "shelf/server/shelf_disk.h"
+
+namespace pairstore {
+
+// Schedules the reads and writes of the log disk and the data disks, which may share a device with
+// the mailbox disk. What exceeds the DeviceWindow waits here instead of in the device's FIFO queue,
+// so mailbox and label I/O overtakes it, and a reservation fences it. The writes, small reads and
+// large reads of each disk are separate flows, which get equal shares of the bytes.
+class DeviceQueue {
+ public:
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    // Applies the fence. Called immediately before each transfer of request.
+    virtual Result<ShelfDisk*> prepare_transfer(const ShelfRequest& request) = 0;
+    virtual void send_reply(const ReceivedShelfRequest& request,
+                            const Result<ByteSpan>& result) = 0;
+    // request is waiting for a device that completes other transfers.
+    virtual void send_progress_notice(const ReceivedShelfRequest& request) = 0;
+  };
+
+  DeviceQueue(Clock& clock, Handler& handler, Duration notice_interval)
+      : clock_(clock),
+        handler_(handler),
+        notice_interval_(notice_interval),
+        window_(/*max_transfer_time=*/notice_interval) {}
+
+  // For kRead, kWrite and kWriteDurable. Copies nothing if the window has room.
+  void add_request(const ReceivedShelfRequest& request, ByteSpan payload);
+  void drop_requests(uint64_t connection_id);
+
+ private:
+  // A request that is executed as one or more transfers.
+  struct Operation {
+    ReceivedShelfRequest request;
+    Bytes data;
+    size_t started_bytes = 0;
+    size_t finished_bytes = 0;
+    Status status;
+  };
+
+  struct Flow {
+    std::deque<std::shared_ptr<Operation>> operations;  // Bounded by the connections' limits.
+    uint64_t served_bytes = 0;
+  };
+
+  using FlowKey = std::tuple<uint16_t /*disk_index*/, bool /*is_read*/, bool /*is_small_read*/>;
+
+  template <typename OnComplete>
+  void start_transfer(const ShelfRequest& request, size_t position, size_t length, ByteSpan data,
+                      OnComplete on_complete);
+  void start_queued_transfers();
+  void finish_part(Operation& operation, size_t position, size_t length,
+                   const Result<ByteSpan>& result);
+  void send_progress_notices(TimePoint now);
+
+  Clock& clock_;
+  Handler& handler_;
+  Duration notice_interval_;
+  DeviceWindow window_;
+  std::map<FlowKey, Flow> flows_;  // None is empty.
+  uint64_t virtual_time_ = 0;      // The served_bytes of the last flow when it was chosen.
+  TimePoint next_notice_time_;
+};
+
+}  // namespace pairstore
