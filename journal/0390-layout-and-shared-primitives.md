@@ -33,3 +33,21 @@ made the manager and the gateway link the controller.
 
 The benchmark `store_scale` was the only user of a factory hook in `LogStore`. Both are deleted, and commit
 `b028a92` holds them.
+
+## Speed
+
+Three alternating runs of 5 s on an idle 32-vCPU AMD EPYC VM, with journals and shelves in tmpfs, polling loops and
+`journal.sync` off. The later commit has the new layout, front-end layer and admission queue, and also the
+checksums of entry 0310. Median and range:
+
+| | `b028a92` | `87c74bc` |
+|---|---|---|
+| 4 KiB writes/s | 376k (372k to 379k) | 374k (369k to 389k) |
+| Server CPU seconds per million writes | 19.9 (19.8 to 20.0) | 19.8 (19.4 to 20.0) |
+| Depth 1, p50 in µs | 35 (33 to 38) | 32 (32 to 38) |
+| Pause at a kill, ms | 10.6 (10.2 to 12.5) | 6.7 (6.6 to 9.3) |
+| A survivor's 4 KiB writes/s | 297k (296k to 309k) | 279k (271k to 290k) |
+
+The survivor verifies its records before it sends them to the disk log. Doing that once for each shelf gave 255k
+(222k to 270k) against 303k at `549e396`. A profile showed 12% of the process in the CRC and `verify_record`. A group is
+now verified once, and the remaining 6% is attributed to that pass without having been isolated.
