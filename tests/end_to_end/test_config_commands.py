@@ -69,7 +69,7 @@ def test_generated_cluster_serves_volumes(tmp_path):
     with reserve_ports() as base_port, Cluster(tmp_path / "etc") as cluster:
         cluster.run("config", "generate", cluster.directory, "--pair", ",".join(["127.0.0.1"] * 5),
                     "--manager=127.0.0.1", "--allow-shared-machines", "--data-directory=.",
-                    "--base-port", base_port, "--pool-size=512M", "--journal-size=32M")
+                    "--base-port", base_port, "--pool-size=64M", "--journal-size=32M")
         cluster.run_dev("up")
         cluster.create_volume("records")
         assert cluster.run_json("volume", "show", "records")["pool"] == "pair0-a-pool0"

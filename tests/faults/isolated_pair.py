@@ -26,7 +26,9 @@ def format_cluster_file(network: Network, settings: list[str]) -> str:
         return [f"[[pairs.{table}]]", f'name = "{name}"', f'directory = "{name}"',
                 f'address = "{network.get_address(name)}:7000"']
 
+    # Preallocated disks would take 3.5 GiB for each concurrent test.
     lines = ["version = 1", 'secret_file = "secret"', 'key_file = "secret"', *settings,
+             "shelf.preallocate = false",
              "[[pairs]]", 'name = "pair0"', 'journal_size = "64M"']
     for name in CONTROLLERS:
         lines += format_node("controllers", name)
