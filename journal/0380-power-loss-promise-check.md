@@ -98,3 +98,19 @@ Run 3 cut the power three times while only one shelf, delayed by 10 ms, was reac
   about 0.5 s, and heavy writing may have flushed some unsynced pages early.
 - Linux's NVMe initiator, kernel block devices, the systemd units, several pairs or managers, and full pools.
 - 30,000 writes/s per controller, which this network does not carry.
+
+## After the shelf's device queue
+
+The queue of entry 0440 landed after run 3, so a shorter run followed at `a4da0c1`, by an author of the code. It had
+`pairstore bench` as its only client, 64 MiB journals, and shelves that kept `O_DIRECT`. All five machines lost power 11
+times in 135 s, under 404,655 requests. There was no error or mismatch, in the load or in the read-back of 179,200 blocks,
+and no command was needed. The longest pause was 3.9 s.
+
+## Simulator
+
+At `8b803ec`, one of the seeds 0 to 199,999 failed (entry 0310). At `a4da0c1`, the seeds 0 to 201,599 all pass.
+
+At `8b803ec`, each of 31 mutations ran on 1,000 random seeds, and 21 failed between 1 and 884 of them. Only their own
+scenarios expose the other ten: `data-disk-generation`, `log-disk-generation`, `hang-backoff`, `journal-scrub`,
+`journal-acknowledged-position`, `map-page-detachment`, `unreadable-block-retention`, `ownership-restore`,
+`required-shelves` and `retained-journal-id`.

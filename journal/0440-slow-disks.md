@@ -56,3 +56,10 @@ Each pair of ranges overlaps, so a difference of 10% would not show.
 - The window shrinks only after a slow completion, so what is in flight when a cap starts is not bounded.
 - A takeover that must read the disk log reads it at the device's rate.
 - Two pools on one device, and a real device under `io.max`, were not measured.
+
+## Cost on an idle machine
+
+Three alternating runs of 4 s on a 32-vCPU AMD EPYC VM, with journals and shelves on its one disk, polling loops and
+`journal.sync` off. Median and range, at `87c74bc` and then at `a4da0c1`: 4 KiB writes/s 330k (303k to 332k) and 335k
+(302k to 339k); sequential MiB/s 1,355 (1,341 to 1,415) and 1,369 (1,201 to 1,443); a survivor's writes/s 161k (149k to
+176k) and 171k (158k to 175k).
