@@ -24,7 +24,7 @@ uint64_t get_reachable_disks(const std::optional<proto::ShelfState>& state) {
 }
 
 void HandoverPolicy::handle_serving_start() {
-  without_veto_ = without_hosts_ = without_shelves_ = ConditionTimer();
+  without_veto_ = without_hosts_ = without_shelves_ = with_stalled_host_ = ConditionTimer();
   if (const auto giveback_time = std::exchange(last_giveback_time_, std::nullopt)) {
     const bool is_repeated_failure =
         node_.runtime.get_time() - *giveback_time <
@@ -95,14 +95,17 @@ std::optional<std::string> HandoverPolicy::find_handover_reason(Ownership& owner
   const bool is_allowed = is_partner_ready && check_host_paths();
   const Duration cut_off_duration =
       without_hosts_.update(is_allowed && paths.are_all_hosts_cut_off(), now);
+  // Just after a handover, the path table can still list a host whose disconnect allowed it.
+  const std::optional<std::string> stalled_host_name = paths.find_stalled_host();
+  const Duration stall_duration = with_stalled_host_.update(stalled_host_name.has_value(), now);
   if (!is_allowed) return std::nullopt;
   if (cut_off_duration > settings.detection.peer_timeout) {
     record_probe("handover.hosts_cut_off");
     return "no host reaches this controller directly";
   }
-  if (const auto host_name = paths.find_stalled_host()) {
+  if (stalled_host_name && stall_duration > settings.detection.peer_timeout) {
     record_probe("handover.host_stalled");
-    return fmt::format("host '{}' reaches only {}", *host_name, node_.get_partner_name());
+    return fmt::format("host '{}' reaches only {}", *stalled_host_name, node_.get_partner_name());
   }
   if (!node_.is_home_owner() && settings.giveback.automatic &&
       !ownership.get_mailbox().get_record().is_giveback_manual() &&

@@ -48,6 +48,7 @@ class HandoverPolicy {
   ConditionTimer without_veto_;
   ConditionTimer without_hosts_;
   ConditionTimer without_shelves_;
+  ConditionTimer with_stalled_host_;
   int giveback_backoff_factor_ = 1;
   std::optional<TimePoint> last_giveback_time_;
 };
