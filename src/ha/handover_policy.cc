@@ -97,13 +97,17 @@ std::optional<std::string> HandoverPolicy::find_handover_reason(Ownership& owner
       without_hosts_.update(is_allowed && paths.are_all_hosts_cut_off(), now);
   // Just after a handover, the path table can still list a host whose disconnect allowed it.
   const std::optional<std::string> stalled_host_name = paths.find_stalled_host();
-  const Duration stall_duration = with_stalled_host_.update(stalled_host_name.has_value(), now);
+  // A refresh passes through the partner's table, its heartbeat and this controller's table.
+  const Duration stall_threshold =
+      settings.detection.peer_timeout + 3 * settings.detection.heartbeat_interval;
+  const Duration stall_duration =
+      with_stalled_host_.update(is_partner_ready && stalled_host_name.has_value(), now);
   if (!is_allowed) return std::nullopt;
   if (cut_off_duration > settings.detection.peer_timeout) {
     record_probe("handover.hosts_cut_off");
     return "no host reaches this controller directly";
   }
-  if (stalled_host_name && stall_duration > settings.detection.peer_timeout) {
+  if (stalled_host_name && stall_duration > stall_threshold) {
     record_probe("handover.host_stalled");
     return fmt::format("host '{}' reaches only {}", *stalled_host_name, node_.get_partner_name());
   }
