@@ -13,7 +13,9 @@ using FeatureLevel = uint32_t;
 inline constexpr FeatureLevel kFirstFeatureLevel = 1;
 // A partner below this level acknowledges records that it cannot apply, so it is never a mirror.
 inline constexpr FeatureLevel kMinMirrorFeatureLevel = 2;
-inline constexpr FeatureLevel kSupportedFeatureLevel = 2;
+// Adds typed writer identities, and this release's other new records, fields and decisions.
+inline constexpr FeatureLevel kThirdFeatureLevel = 3;
+inline constexpr FeatureLevel kSupportedFeatureLevel = kThirdFeatureLevel;
 
 // Returns the level of a MailboxRecord, PeerStatus or MirrorStart. Release 0.1.0 leaves it 0.
 template <typename Message>
