@@ -37,14 +37,18 @@ double get_interval_start_seconds(const LoadReport& report, size_t index) {
   return to_seconds(report.workload.timeline_interval * index);
 }
 
-Json make_latency_json(const LoadReport& report, const LatencyHistogram& latency) {
-  Json json{{"count", latency.get_count()},
-            {"per_second", compute_rate(latency.get_count(), report.elapsed)},
-            {"mib_per_second", compute_mib_per_second(report, latency)}};
+Json add_percentiles(Json json, const LatencyHistogram& latency) {
   for (const Percentile& percentile : kPercentiles) {
     json[percentile.json_key] = get_microseconds(latency, percentile);
   }
   return json;
+}
+
+Json make_latency_json(const LoadReport& report, const LatencyHistogram& latency) {
+  return add_percentiles({{"count", latency.get_count()},
+                          {"per_second", compute_rate(latency.get_count(), report.elapsed)},
+                          {"mib_per_second", compute_mib_per_second(report, latency)}},
+                         latency);
 }
 
 Json make_totals_json(Json json, const RequestTotals& totals) {
@@ -132,6 +136,7 @@ void print_report_json(const LoadReport& report) {
             {"thread_count", workload.thread_count},
             {"write", make_latency_json(report, statistics.write_latency)},
             {"read", make_latency_json(report, statistics.read_latency)},
+            {"send_delay", add_percentiles({}, statistics.send_delay)},
             {"longest_pause_ms", to_milliseconds(statistics.get_longest_pause())},
             {"resend_count", statistics.resend_count},
             {"verified_block_count", statistics.verified_block_count},

@@ -1,6 +1,7 @@
 """`pairstore bench` verifies what it reads, and destroys nothing by default."""
 
 import json
+import random
 import subprocess
 from pathlib import Path
 from typing import Callable
@@ -52,6 +53,45 @@ def test_mismatch_gives_exit_status_1(
     with BenchProcess(cluster, volume, duration="1h", rate=10, read_fraction=1) as load:
         start_gateway(volume).connect(volume).pwrite(bytes(512), 8192)
         assert "offset 8192 holds version 0" in load.stop(expected_status=1)["failures"][0]
+
+
+def test_keep_data_changes_only_the_blocks_that_it_writes(
+        cluster: Cluster, start_gateway: Callable[..., Gateway]) -> None:
+    volume = cluster.create_volume("aged", size="8M")
+    cluster.run(*SHORT_RUN, volume, "--read-fraction=1")
+    handle = start_gateway(volume).connect(volume)
+    old_data = handle.pread(8 << 20, 0)
+    report = cluster.run_json(*SHORT_RUN, volume, "--keep-data", "--read-fraction=0.5",
+                              "--rate=1000", "--block-size=8K")
+    new_data = handle.pread(8 << 20, 0)
+    changed_count = sum(old_data[offset:offset + 8192] != new_data[offset:offset + 8192]
+                        for offset in range(0, 8 << 20, 8192))
+    assert 0 < changed_count <= report["write"]["count"]
+    assert report["verified_block_count"] == 1024
+
+
+def test_keep_data_verifies_foreign_data_and_needs_overwrite_to_write(
+        cluster: Cluster, start_gateway: Callable[..., Gateway]) -> None:
+    volume = cluster.create_volume("records", size="1M")
+    handle = start_gateway(volume).connect(volume)
+    data = random.randbytes(1 << 20)
+    handle.pwrite(data, 0)
+    assert "--overwrite" in cluster.run(*SHORT_RUN, volume, "--keep-data", expected_status=1).stderr
+    cluster.run(*SHORT_RUN, volume, "--keep-data", "--read-fraction=1")
+    assert handle.pread(len(data), 0) == data
+
+    with BenchProcess(cluster, volume, keep_data=True, duration="1h", rate=0.001,
+                      read_fraction=1) as load:
+        handle.pwrite(bytes(512), 8192)
+        assert "offset 8192 holds neither" in load.stop(expected_status=1)["failures"][0]
+    cluster.run(*SHORT_RUN, volume, "--keep-data", "--overwrite", "--read-fraction=0.5")
+
+
+def test_keep_data_needs_a_volume_and_excludes_history(cluster: Cluster, tmp_path: Path) -> None:
+    assert "VOLUME" in cluster.run(*SHORT_RUN, "--keep-data", expected_status=1).stderr
+    refusal = cluster.run(*SHORT_RUN, cluster.create_volume("data", size="1M"), "--keep-data",
+                          "--history", tmp_path / "history", expected_status=1)
+    assert "--history" in refusal.stderr
 
 
 def test_history_does_not_replace_another_file(cluster: Cluster) -> None:

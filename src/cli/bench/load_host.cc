@@ -30,23 +30,26 @@ Task<> LoadHost::close_session() {
   std::ignore = co_await client_->close_session(kCloseTimeout);
 }
 
-Task<> LoadHost::sweep_volume(bool is_write, std::atomic<uint64_t>& cursor) {
+Task<> LoadHost::sweep_volume(Sweep sweep, std::atomic<uint64_t>& cursor) {
   const uint64_t block_size = context_.workload.block_size;
   const uint64_t chunk_size = align_up(kMaxTransferSize, block_size);
   const uint64_t end_offset = volume_.block_count * block_size;
-  LoadRequest request{.is_write = is_write};
-  while (!is_write || !context_.should_stop) {
+  const bool is_read_back = sweep == Sweep::kReadBack;
+  const bool skips_unwritten = is_read_back && !context_.workload.keeps_data;
+  LoadRequest request{.is_write = sweep == Sweep::kPrefill, .is_scan = sweep == Sweep::kScan};
+  while (is_read_back || !context_.should_stop) {
     request.offset = cursor.fetch_add(chunk_size);
     if (request.offset >= end_offset) break;
     request.length = std::min(chunk_size, end_offset - request.offset);
-    if (!is_write && !volume_.verifier->may_be_written(request.offset, request.length)) continue;
+    if (skips_unwritten && !volume_.verifier->may_be_written(request.offset, request.length))
+      continue;
 
     Completion<bool> completion;
     request.on_complete = completion.make_callback();
     send_request(request);
     const bool is_successful = co_await completion;
     if (!is_successful) break;
-    if (!is_write) context_.statistics.verified_block_count += request.length / block_size;
+    if (is_read_back) context_.statistics.verified_block_count += request.length / block_size;
   }
 }
 
@@ -74,7 +77,9 @@ void LoadHost::send_request(LoadRequest& request) {
 void LoadHost::finish_request(LoadRequest& request, const Status& status) {
   request.success_time = status ? std::optional(context_.runtime.get_time()) : std::nullopt;
   if (!status) record_error(status.error());
-  if (const Status verified = volume_.verifier->end_request(request); !verified) {
+  const Status verified = request.is_scan && status ? volume_.verifier->record_kept_data(request)
+                                                    : volume_.verifier->end_request(request);
+  if (!verified) {
     ++context_.statistics.mismatch_count;
     add_failure_message(verified.error());
   }

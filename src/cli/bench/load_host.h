@@ -16,6 +16,7 @@ struct LoadVolume {
   uint32_t index = 0;
   uint64_t block_count = 0;  // In the range that the run uses.
   std::unique_ptr<Verifier> verifier;
+  std::atomic<uint64_t> scan_cursor = 0;
   std::atomic<uint64_t> prefill_cursor = 0;
   std::atomic<uint64_t> read_back_cursor = 0;
 };
@@ -25,7 +26,7 @@ struct LoadContext {
   Runtime& runtime;
   const Workload& workload;
   LoadStatistics& statistics;
-  // Ends the prefill and the timed phase on every thread. A failed request sets it.
+  // Ends the scan, the prefill and the timed phase on every thread. A failed request sets it.
   std::atomic<bool>& should_stop;
 };
 
@@ -37,9 +38,10 @@ class LoadHost {
 
   Task<> open_session();
   Task<> close_session();
-  // The hosts of a volume divide the work of each of these two between them.
-  Task<> prefill_volume() { return sweep_volume(/*is_write=*/true, volume_.prefill_cursor); }
-  Task<> read_back_volume() { return sweep_volume(/*is_write=*/false, volume_.read_back_cursor); }
+  // The hosts of a volume divide the work of each of these three between them.
+  Task<> scan_volume() { return sweep_volume(Sweep::kScan, volume_.scan_cursor); }
+  Task<> prefill_volume() { return sweep_volume(Sweep::kPrefill, volume_.prefill_cursor); }
+  Task<> read_back_volume() { return sweep_volume(Sweep::kReadBack, volume_.read_back_cursor); }
 
   // The caller sets is_write, offset, length and on_complete. Counts errors and mismatches.
   void send_request(LoadRequest& request);
@@ -49,7 +51,9 @@ class LoadHost {
   [[nodiscard]] const LoadVolume& get_volume() const { return volume_; }
 
  private:
-  Task<> sweep_volume(bool is_write, std::atomic<uint64_t>& cursor);
+  enum class Sweep : uint8_t { kScan, kPrefill, kReadBack };
+
+  Task<> sweep_volume(Sweep sweep, std::atomic<uint64_t>& cursor);
   void finish_request(LoadRequest& request, const Status& status);
   void record_error(const Error& error);
   void add_failure_message(const Error& error);

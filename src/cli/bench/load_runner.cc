@@ -58,7 +58,13 @@ class HostGroup {
 
   void run_phases(const std::function<void(LoadPhase)>& on_phase) {
     run_on_every_host(&LoadHost::open_session);
-    if (workload_.read_fraction > 0 && !workload_.is_shared() && !workload_.skips_prefill) {
+    if (workload_.keeps_data) {
+      on_phase(LoadPhase::kScan);
+      run_on_every_host(&LoadHost::scan_volume);
+    }
+    // After an interrupted scan, no read can be verified.
+    const bool can_verify = !workload_.keeps_data || !should_stop_;
+    if (workload_.needs_prefill()) {
       on_phase(LoadPhase::kPrefill);
       run_on_every_host(&LoadHost::prefill_volume);
       run_on_every_host([this](const LoadHost& host) { return wait_after_prefill(host); });
@@ -67,8 +73,10 @@ class HostGroup {
       on_phase(LoadPhase::kLoad);
       run_timed_phase();
     }
-    on_phase(LoadPhase::kReadBack);
-    run_on_every_host(&LoadHost::read_back_volume);
+    if (can_verify) {
+      on_phase(LoadPhase::kReadBack);
+      run_on_every_host(&LoadHost::read_back_volume);
+    }
     run_on_every_host(&LoadHost::close_session);
     report_.statistics.volumes.resize(volumes_.size());
     for (const Worker& worker : workers_) report_.statistics.merge(worker.statistics);
@@ -93,8 +101,8 @@ class HostGroup {
     if (workload_.is_shared()) {
       volume.verifier = std::make_unique<HistoryRecorder>(volume_key, volume.index, history);
     } else {
-      volume.verifier =
-          std::make_unique<VersionVerifier>(volume_key, workload_.block_size, volume.block_count);
+      volume.verifier = std::make_unique<VersionVerifier>(volume_key, workload_.block_size,
+                                                          volume.block_count, workload_.keeps_data);
     }
   }
 

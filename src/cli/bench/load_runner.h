@@ -11,6 +11,7 @@ namespace pairstore {
 
 enum class LoadPhase : uint8_t {
   kPrepare,  // Nothing is changed before this phase.
+  kScan,     // Of kept data.
   kPrefill,
   kLoad,  // The timed phase.
   kReadBack,

@@ -34,6 +34,7 @@ void LoadStatistics::add_failure_message(const std::string& message) {
 void LoadStatistics::merge(const LoadStatistics& other) {
   read_latency.merge(other.read_latency);
   write_latency.merge(other.write_latency);
+  send_delay.merge(other.send_delay);
   merge_totals(volumes, other.volumes);
   merge_totals(timeline, other.timeline);
   resend_count += other.resend_count;

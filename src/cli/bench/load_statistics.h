@@ -22,6 +22,8 @@ struct RequestTotals {
 struct LoadStatistics {
   LatencyHistogram read_latency;  // From each request's intended start.
   LatencyHistogram write_latency;
+  // The load generator's own delay in sending a request that was due and had a queue slot.
+  LatencyHistogram send_delay;
   std::vector<RequestTotals> volumes;
   std::vector<RequestTotals> timeline;  // By the interval in which a request completed.
 

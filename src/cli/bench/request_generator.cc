@@ -112,6 +112,7 @@ class RequestGenerator {
     const bool is_write = slot.request.is_write;
     LatencyHistogram& latency = is_write ? statistics.write_latency : statistics.read_latency;
     latency.add_sample(now - slot.intended_time);
+    statistics.send_delay.add_sample(slot.request.send_time - slot.admission_time);
     const RequestTotals totals{.read_count = is_write ? 0U : 1U,
                                .write_count = is_write ? 1U : 0U,
                                .longest_pause = now - slot.admission_time};

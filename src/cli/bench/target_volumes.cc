@@ -88,7 +88,7 @@ Task<Result<VolumeDescription>> select_named_volume(ClusterClient& client, const
                          "--size {} exceeds the {} of volume '{}'; lower it or omit it",
                          format_size(workload.size_bytes), format_size(volume->size_bytes), name);
   }
-  if (!workload.may_overwrite) {
+  if (!workload.may_overwrite && !workload.is_read_only()) {
     const Status status =
         co_await check_volume_is_unused(client.get_pool_client(volume->pool), *volume);
     if (!status) co_return forward_error(status);
@@ -145,6 +145,7 @@ Task<Result<std::vector<VolumeDescription>>> select_volumes(Runtime& runtime,
 
 Task<Status> prepare_volumes(Runtime& runtime, const ClusterConfig& cluster,
                              const Workload& workload, std::span<VolumeDescription> volumes) {
+  if (workload.keeps_data) co_return Status();
   ClusterClient client(runtime, cluster, make_client_options(workload));
   const auto prepare_volume = workload.volume_names.empty() ? create_scratch_volume : zero_range;
   Status status;

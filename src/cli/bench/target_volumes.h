@@ -15,7 +15,7 @@ Task<Result<std::vector<VolumeDescription>>> select_volumes(Runtime& runtime,
                                                             const Workload& workload);
 
 // Makes each range read as zeroes: creates scratch volumes and sets their IDs, or zeroes named
-// ones.
+// ones. Changes nothing if the workload keeps data.
 Task<Status> prepare_volumes(Runtime& runtime, const ClusterConfig& cluster,
                              const Workload& workload, std::span<VolumeDescription> volumes);
 

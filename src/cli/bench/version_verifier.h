@@ -15,8 +15,11 @@ namespace pairstore {
 // not overlap an unfinished write, and such a write requires blocks of equal version.
 class VersionVerifier final : public Verifier {
  public:
-  VersionVerifier(uint64_t volume_key, uint64_t block_size, uint64_t block_count)
-      : Verifier(volume_key), block_size_(block_size), block_states_(block_count) {}
+  VersionVerifier(uint64_t volume_key, uint64_t block_size, uint64_t block_count,
+                  bool keeps_data = false)
+      : Verifier(volume_key, keeps_data ? block_size * block_count : 0),
+        block_size_(block_size),
+        block_states_(block_count) {}
 
   // Moves a write whose block has an unfinished write to the next block that has none.
   void begin_request(LoadRequest& request, FastRandom& random) override;

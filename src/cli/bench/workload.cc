@@ -43,10 +43,18 @@ Result<Workload> resolve_workload(Workload workload, std::span<const uint64_t> r
                                   uint32_t core_count) {
   const uint64_t volume_count = range_sizes.size();
   const uint64_t min_block_count = std::ranges::min(range_sizes) / workload.block_size;
-  if (std::ranges::max(range_sizes) / workload.block_size > kMaxTotalBlockCount / volume_count) {
+  if (workload.keeps_data && (workload.volume_names.empty() || workload.is_shared())) {
+    return make_error(ErrorCode::kInvalidArgument, "--keep-data {}",
+                      workload.is_shared()
+                          ? "excludes --history, whose volumes must start as zeroes; omit one"
+                          : "needs existing volumes; name at least one VOLUME");
+  }
+  // Kept data has a checksum for each sector.
+  const uint64_t tracked_size = workload.keeps_data ? kSectorSize : workload.block_size;
+  if (std::ranges::max(range_sizes) / tracked_size > kMaxTotalBlockCount / volume_count) {
     return make_error(ErrorCode::kLimitExceeded,
                       "too many blocks to track in memory; pass --size {} or less",
-                      format_size(kMaxTotalBlockCount / volume_count * workload.block_size));
+                      format_size(kMaxTotalBlockCount / volume_count * tracked_size));
   }
   if (workload.host_count == 0) {
     workload.host_count =

@@ -15,6 +15,7 @@ struct Workload {
   uint32_t scratch_volumes_per_pool = 1;
   uint64_t size_bytes = 0;  // The range used in each volume. 0 selects a default.
   bool may_overwrite = false;
+  bool keeps_data = false;
   bool skips_prefill = false;
 
   Duration duration = std::chrono::seconds(10);
@@ -35,6 +36,10 @@ struct Workload {
 
   [[nodiscard]] bool is_open_loop() const { return requests_per_second > 0; }
   [[nodiscard]] bool is_shared() const { return !history_path.empty(); }
+  [[nodiscard]] bool is_read_only() const { return keeps_data && read_fraction == 1; }
+  [[nodiscard]] bool needs_prefill() const {
+    return read_fraction > 0 && !is_shared() && !keeps_data && !skips_prefill;
+  }
 };
 
 // Checks the sizes and durations, which the command line does not bound.

@@ -29,6 +29,9 @@ void handle_phase(LoadPhase phase, const BenchArguments& arguments) {
       std::signal(SIGINT, request_stop);
       std::signal(SIGTERM, request_stop);
       break;
+    case LoadPhase::kScan:
+      print_notice("reading the volumes, to verify later reads of their kept data");
+      break;
     case LoadPhase::kPrefill:
       print_notice("filling the volumes, so that reads return written data");
       break;
@@ -39,7 +42,7 @@ void handle_phase(LoadPhase phase, const BenchArguments& arguments) {
       }
       break;
     case LoadPhase::kReadBack:
-      print_notice("load ended; reading back every written block");
+      print_notice("load ended; reading the data back");
       break;
   }
 }
@@ -75,6 +78,8 @@ void add_volume_options(Command& command, Workload& workload) {
                      "Volumes to write to (default: scratch volumes on every pool)");
   command.add_flag("--overwrite", workload.may_overwrite,
                    "Destroy data in named volumes that bench did not write");
+  command.add_flag("--keep-data", workload.keeps_data,
+                   "Neither zero nor fill named volumes; verify reads against what they hold");
   command.add_size_option("--size", workload.size_bytes,
                           "Range to use in each volume (0: 256M, or all of a named volume)");
   command

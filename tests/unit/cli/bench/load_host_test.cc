@@ -8,6 +8,7 @@
 
 #include "cli/bench/history_recorder.h"
 #include "cli/bench/request_generator.h"
+#include "cli/bench/sector_pattern.h"
 #include "cli/bench/version_verifier.h"
 #include "linearizability/checker.h"
 #include "runtime/linux/uring_runtime.h"
@@ -27,10 +28,13 @@ enum class Defect : uint8_t { kNone, kLostWrites, kMisdirectedReads, kBitFlips, 
 // Works correctly for the first tenth of kRequestCount requests, and stops the load after all.
 class MemoryPoolClient final : public PoolClient {
  public:
-  MemoryPoolClient(const LoadContext& context, Defect defect)
-      : context_(context), defect_(defect), timer_(context.runtime.create_timer([this] {
+  MemoryPoolClient(const LoadContext& context, Defect defect, Bytes data)
+      : context_(context),
+        defect_(defect),
+        timer_(context.runtime.create_timer([this] {
           for (Callback<>& reply : std::exchange(replies_, {})) reply();
-        })) {}
+        })),
+        data_(std::move(data)) {}
 
   void read(VolumeId, uint64_t offset, MutableByteSpan destination,
             Callback<Status> on_complete) override {
@@ -82,7 +86,7 @@ class MemoryPoolClient final : public PoolClient {
   Defect defect_;
   std::unique_ptr<Timer> timer_;
   std::vector<Callback<>> replies_;
-  Bytes data_ = Bytes(kBlockCount * kBlockSize);
+  Bytes data_;
   int request_count_ = 0;
 };
 
@@ -95,8 +99,13 @@ class LoadHostTest : public testing::Test {
     std::atomic<bool> should_stop = false;
     const LoadContext context{*runtime_, workload_, statistics, should_stop};
     LoadVolume volume{.block_count = kBlockCount, .verifier = std::move(verifier)};
-    LoadHost host(context, 0, volume, std::make_unique<MemoryPoolClient>(context, defect));
-    if (!workload_.is_shared()) runtime_->run_task(host.prefill_volume());
+    LoadHost host(context, 0, volume,
+                  std::make_unique<MemoryPoolClient>(context, defect, initial_data_));
+    if (workload_.keeps_data) {
+      runtime_->run_task(host.scan_volume());
+    } else if (!workload_.is_shared()) {
+      runtime_->run_task(host.prefill_volume());
+    }
     runtime_->run_task(generate_requests(host, runtime_->get_time(), 1));
     runtime_->run_task(host.read_back_volume());
     return statistics;
@@ -113,6 +122,7 @@ class LoadHostTest : public testing::Test {
     return linearizability::parse_history(input).value();
   }
 
+  Bytes initial_data_ = Bytes(kBlockCount * kBlockSize);
   std::unique_ptr<UringRuntime> runtime_ = UringRuntime::create().value();
   Workload workload_{.duration = std::chrono::hours(1),
                      .queue_depth = 16,
@@ -153,6 +163,8 @@ TEST_F(LoadHostTest, OpenLoopChargesAStallToTheRequestsThatItDelays) {
   const LoadStatistics statistics = run_host(Defect::kStall);
   EXPECT_GE(statistics.get_longest_pause(), kStallDuration);
   EXPECT_GE(statistics.write_latency.get_percentile(50), kStallDuration / 2);
+  EXPECT_EQ(statistics.send_delay.get_count(),
+            statistics.read_latency.get_count() + statistics.write_latency.get_count());
   EXPECT_THAT(statistics.timeline, Contains(testing::Field(&RequestTotals::write_count, 0)));
 }
 
@@ -161,6 +173,63 @@ TEST_F(LoadHostTest, CheckerVerifiesTheRecordedHistory) {
   EXPECT_GE(history.size(), kRequestCount);
   EXPECT_FALSE(linearizability::find_violation(history));
   EXPECT_TRUE(linearizability::find_violation(record_history(Defect::kLostWrites)));
+}
+
+// The volume holds a third each of an earlier run's data, foreign data and zeroes.
+class KeptDataTest : public LoadHostTest {
+ protected:
+  KeptDataTest() {
+    workload_.keeps_data = true;
+    constexpr size_t kPartSize = kBlockCount / 3 * kBlockSize;
+    fill_sectors({.volume_key = 2, .sector = 0, .value = 1},
+                 std::span(initial_data_).first(kPartSize));
+    std::ranges::fill(std::span(initial_data_).subspan(kPartSize, kPartSize), std::byte{'x'});
+  }
+
+  LoadStatistics run_with_kept_data(Defect defect) {
+    return run_host(
+        defect, std::make_unique<VersionVerifier>(1, kBlockSize, kBlockCount, /*keeps_data=*/true));
+  }
+};
+
+TEST_F(KeptDataTest, CorrectPoolPassesAndIsReadBackInFull) {
+  for (const double read_fraction : {0.9, 1.0}) {
+    workload_.read_fraction = read_fraction;
+    const LoadStatistics statistics = run_with_kept_data(Defect::kNone);
+    EXPECT_THAT(statistics.failure_messages, testing::IsEmpty());
+    EXPECT_EQ(statistics.verified_block_count, kBlockCount);
+  }
+}
+
+TEST_F(KeptDataTest, DetectsWrongReadsOfUnwrittenBlocks) {
+  workload_.read_fraction = 1;
+  for (const Defect defect : {Defect::kMisdirectedReads, Defect::kBitFlips}) {
+    const LoadStatistics statistics = run_with_kept_data(defect);
+    EXPECT_GT(statistics.mismatch_count, kRequestCount / 3);
+    EXPECT_THAT(statistics.failure_messages, Contains(HasSubstr("neither its kept data")));
+  }
+}
+
+TEST_F(KeptDataTest, DetectsKeptDataInsteadOfAnAcknowledgedWrite) {
+  EXPECT_THAT(run_with_kept_data(Defect::kLostWrites).failure_messages,
+              Contains(HasSubstr("holds version")));
+  VersionVerifier verifier(1, kBlockSize, kBlockCount, /*keeps_data=*/true);
+  FastRandom random(1);
+  LoadRequest read{.length = kBlockSize, .success_time = TimePoint(), .buffer = initial_data_};
+  ASSERT_TRUE(verifier.record_kept_data(read));
+  LoadRequest write{.is_write = true, .length = kBlockSize, .success_time = TimePoint()};
+  verifier.begin_request(write, random);
+  verifier.begin_request(read, random);
+  EXPECT_TRUE(verifier.end_request(read));
+  ASSERT_TRUE(verifier.end_request(write));
+  verifier.begin_request(read, random);
+  EXPECT_FALSE(verifier.end_request(read));
+}
+
+TEST_F(KeptDataTest, ScanDetectsAMisplacedSectorOfAnEarlierRun) {
+  std::copy_n(initial_data_.begin(), kSectorSize, &initial_data_[kBlockSize]);
+  EXPECT_THAT(run_with_kept_data(Defect::kNone).failure_messages,
+              testing::ElementsAre(HasSubstr("offset 4096 holds data written to offset 0")));
 }
 
 }  // namespace
