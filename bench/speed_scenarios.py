@@ -12,12 +12,13 @@ from typing import Sequence
 from harness.cluster import BUILD_DIRECTORY, CONTROLLERS, JsonObject
 from harness.waiting import wait_until
 from pause_scenarios import PAUSE_LOAD
-from testbed import Figures, Scenario, Testbed
+from testbed import Figures, Scenario, Testbed, make_survivor_scenario
 
 SATURATION_LOAD = {"hosts": 16, "queue_depth": 32}
-# 30,000 writes/s of 8 KiB per controller, and as many reads.
-PEAK_LOAD = {"rate": 120_000, "read_fraction": 0.5, "block_size": "8K", "hosts": 64,
-             "volumes_per_pool": 4, "skewed": True, "burst_factor": 2}
+PEAK_WRITES_PER_SECOND = 60_000  # Of a pair, beside as many reads.
+PEAK_LOAD: dict[str, object] = {
+    "rate": 2 * PEAK_WRITES_PER_SECOND, "read_fraction": 0.5, "block_size": "8K", "hosts": 64,
+    "skewed": True, "burst_factor": 2}
 DATABASE_LOAD = {"rate": 10_000, "read_fraction": 0.5, "block_size": "8K", "skewed": True}
 IMAGING_LOAD = {"block_size": "1M", "sequential": True, "hosts": 4, "queue_depth": 8}
 NBD_JOB_COUNT = 4
@@ -45,7 +46,7 @@ def measure_saturation(testbed: Testbed) -> Figures:
         "server CPU (s per million writes)":
             report["server_cores"] / report["write"]["per_second"] * 1e6,
         "server CPU (cores)": report["server_cores"],
-        "generator CPU (cores)": report["generator_cores"],
+        "generator CPU (cores)": report["process_cores"]["generator"],
     }
 
 
@@ -83,7 +84,7 @@ def measure_depth_one(testbed: Testbed) -> Figures:
 
 
 def measure_peak(testbed: Testbed, **load_options: object) -> Figures:
-    report = testbed.measure_load(**{**PEAK_LOAD, **load_options})
+    report = testbed.measure_load(**(PEAK_LOAD | {"volumes_per_pool": 4} | load_options))
     return {
         "writes/s": report["write"]["per_second"],
         "write p50 (us)": report["write"]["p50_us"],
@@ -96,24 +97,12 @@ def measure_peak(testbed: Testbed, **load_options: object) -> Figures:
 measure_steady_peak = functools.partial(measure_peak, burst_factor=1)
 
 
-def make_survivor_scenario(scenario: Scenario) -> Scenario:
-    def measure_survivor(testbed: Testbed) -> Figures:
-        testbed.cluster.run_dev("kill", "pair0-a")
-        testbed.running_nodes.remove("pair0-a")
-        testbed.cluster.wait_for_pools(state="online", current_owner="pair0-b")
-        return scenario(testbed)
-
-    return measure_survivor
-
-
 def start_nbd_servers(testbed: Testbed, controllers: Sequence[str]) -> tuple[list[str], str]:
     """Return the URIs of a new volume on each of controllers, and the URI of `nbdkit memory`."""
     from harness.gateway import Gateway  # Only these scenarios need python3-libnbd.
 
-    volumes = [testbed.cluster.create_volume(f"on-{controller}", testbed.volume_size, controller)
+    volumes = [testbed.create_trial_volume(f"on-{controller}", testbed.volume_size, controller)
                for controller in controllers]
-    for volume in volumes:
-        testbed.cleanup.callback(testbed.cluster.run, "volume", "delete", volume)
     gateway = testbed.cleanup.enter_context(Gateway(testbed.cluster, volumes))
     socket_path = gateway.socket_path.with_name("nbdkit.sock")
     nbdkit = testbed.cleanup.enter_context(subprocess.Popen(

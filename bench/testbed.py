@@ -3,10 +3,11 @@
 import contextlib
 import dataclasses
 import os
+import sys
 import tempfile
 import time
 from pathlib import Path
-from typing import Callable, Iterable, Iterator, Optional
+from typing import Callable, Iterable, Iterator, Optional, Sequence, TypeVar
 
 from harness.bench_process import BenchProcess
 from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS, Cluster, JsonObject
@@ -26,25 +27,53 @@ class Testbed:
     running_nodes: set[str] = dataclasses.field(
         default_factory=lambda: {*CONTROLLERS, *SHELVES, *WATCHDOGS})
 
-    def start_load(self, **options: object) -> BenchProcess:
+    def start_load(self, *volumes: str, **options: object) -> BenchProcess:
         """Start a load that runs until its stop() is called."""
         options = {"duration": "24h", "timeout": "60s", "size": self.volume_size, **options}
-        return self.cleanup.enter_context(BenchProcess(self.cluster, **options))
+        return self.cleanup.enter_context(BenchProcess(self.cluster, *volumes, **options))
+
+    def create_trial_volume(self, name: str, size: str, controller: str) -> str:
+        """Create a volume that is deleted after the trial."""
+        self.cluster.create_volume(name, size, controller)
+        self.cleanup.callback(self.cluster.run, "volume", "delete", name)
+        return name
 
     def start_server_cpu_meter(self) -> Callable[[], float]:
         return start_cpu_meter([self.cluster.get_process_id(node) for node in self.running_nodes])
 
-    def measure_load(self, **options: object) -> JsonObject:
-        """Run a load for the trial's duration. Return its report, with the cores in use added."""
-        load = self.start_load(**options)
+    def finish_load(self, load: BenchProcess) -> JsonObject:
+        """Stop load after the trial's duration. Return its report, with the cores in use added."""
+        meters = {node: start_cpu_meter([self.cluster.get_process_id(node)])
+                  for node in sorted(self.running_nodes - set(WATCHDOGS))}
+        meters["generator"] = start_cpu_meter([load.process.pid])
         get_server_cores = self.start_server_cpu_meter()
-        get_generator_cores = start_cpu_meter([load.process.pid])
         time.sleep(self.duration_seconds)
-        cores = {"server_cores": get_server_cores(), "generator_cores": get_generator_cores()}
+        cores = {"server_cores": get_server_cores(),
+                 "process_cores": {name: get_cores() for name, get_cores in meters.items()}}
         return load.stop() | cores
+
+    def measure_load(self, *volumes: str, **options: object) -> JsonObject:
+        return self.finish_load(self.start_load(*volumes, **options))
 
 
 Scenario = Callable[[Testbed], Figures]
+AnyTestbed = TypeVar("AnyTestbed", bound=Testbed)
+
+
+def kill_home_owner(testbed: Testbed) -> None:
+    """Kill pair0-a, and wait until pair0-b serves all pools."""
+    testbed.cluster.run_dev("kill", "pair0-a")
+    testbed.running_nodes.remove("pair0-a")
+    testbed.cluster.wait_for_pools(state="online", current_owner="pair0-b")
+
+
+def make_survivor_scenario(
+        scenario: Callable[[AnyTestbed], Figures]) -> Callable[[AnyTestbed], Figures]:
+    def measure_survivor(testbed: AnyTestbed) -> Figures:
+        kill_home_owner(testbed)
+        return scenario(testbed)
+
+    return measure_survivor
 
 
 def read_cpu_seconds(process_ids: Iterable[int]) -> float:
@@ -64,7 +93,7 @@ def start_cpu_meter(process_ids: list[int]) -> Callable[[], float]:
 
 @contextlib.contextmanager
 def start_pair(binary: Path, disk_directory: Path, journal_directory: Optional[Path],
-               up_options: list[str]) -> Iterator[Cluster]:
+               up_options: list[str], command_prefix: Sequence[str] = ()) -> Iterator[Cluster]:
     """Run `dev up` with the production defaults in a temporary directory."""
     with contextlib.ExitStack() as cleanup:
 
@@ -72,7 +101,8 @@ def start_pair(binary: Path, disk_directory: Path, journal_directory: Optional[P
             directory = tempfile.TemporaryDirectory(prefix="pairstore-bench-", dir=parent)
             return Path(cleanup.enter_context(directory)).resolve()
 
-        cluster = Cluster(create_directory(disk_directory), binary=binary)
+        cluster = Cluster(create_directory(disk_directory), binary=binary,
+                          command_prefix=command_prefix)
         if journal_directory:
             for controller in CONTROLLERS:
                 (cluster.directory / controller).mkdir()
@@ -100,3 +130,16 @@ def restore_pair(cluster: Cluster) -> None:
     wait_until(lambda: all(pool["journal_used_bytes"] < pool["journal_size_bytes"] / 100
                            for pool in cluster.get_pools()), "the journals drain")
     wait_for_redundancy(cluster)
+
+
+@contextlib.contextmanager
+def prepare_trial(cluster: Cluster) -> Iterator[contextlib.ExitStack]:
+    """Restore the pair, and yield the trial's cleanup stack. Print the logs if the trial fails."""
+    with contextlib.ExitStack() as cleanup:
+        try:
+            restore_pair(cluster)
+            yield cleanup
+        except Exception:
+            for node, log in cluster.read_logs().items():
+                print(f"log of {node}:", *log.splitlines()[-20:], sep="\n  ", file=sys.stderr)
+            raise

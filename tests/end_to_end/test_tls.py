@@ -1,7 +1,6 @@
 """A local cluster with TLS forced on, and the confinement of its secrets."""
 
 import contextlib
-import socket
 import ssl
 import subprocess
 import tomllib
@@ -11,26 +10,10 @@ import pytest
 
 from harness.gateway import Gateway
 from harness.hosts import read_audit_records, register_host
+from harness.tls import connect_with_tls, list_listeners
 from harness.waiting import wait_until
 
 pytestmark = pytest.mark.cluster_settings({"tls.mode": "always"})
-
-
-def list_listeners(cluster):
-    """Return the name and an address of each node."""
-    config = tomllib.loads(cluster.config_path.read_text())
-    pair = config["pairs"][0]
-    nodes = pair["controllers"] + pair["shelves"] + config["managers"] + config["etcd"]
-    return [(node["name"], tuple(node[key].split(":")))
-            for node in nodes for key in ("address", "link_address") if key in node]
-
-
-def connect_with_tls(cluster, name, address, client_name=None):
-    directory = cluster.directory / "certificates"
-    context = ssl.create_default_context(cafile=directory / "ca.crt")
-    if client_name:
-        context.load_cert_chain(directory / f"{client_name}.crt", directory / f"{client_name}.key")
-    return context.wrap_socket(socket.create_connection(address, 60), server_hostname=name)
 
 
 def test_every_listener_presents_its_own_certificate(cluster):

@@ -1,27 +1,28 @@
 import json
 import subprocess
 import tempfile
+import time
 from pathlib import Path
-from typing import Self
+from typing import Mapping, Self
 
 from harness.cluster import COMMAND_TIMEOUT_SECONDS, Cluster, JsonObject
 from harness.waiting import wait_until
 
 
-class BenchProcess:
-    """A `pairstore bench` whose load has started. As a context manager, it kills it on exit.
+def format_flags(options: Mapping[str, object]) -> list[str]:
+    """block_size="8K" becomes --block-size=8K, and skewed=True becomes --skewed."""
+    return ["--" + name.replace("_", "-") + ("" if value is True else f"={value}")
+            for name, value in options.items()]
 
-    The keyword argument block_size="8K" becomes --block-size=8K, and skewed=True becomes --skewed.
-    """
+
+class BenchProcess:
+    """A `pairstore bench` whose load has started. As a context manager, it kills it on exit."""
 
     def __init__(self, cluster: Cluster, *volumes: str, **options: object) -> None:
         self._directory = Path(tempfile.mkdtemp(prefix="bench-", dir=cluster.directory))
         self._log_path = cluster.directory / "log" / f"{self._directory.name}.log"
         ready_file = self._directory / "ready"
-        flags = [
-            "--" + name.replace("_", "-") + ("" if value is True else f"={value}")
-            for name, value in {**options, "ready_file": ready_file, "json": True}.items()
-        ]
+        flags = format_flags({**options, "ready_file": ready_file, "json": True})
         with (self._directory / "report").open("w") as report, self._log_path.open("w") as log:
             command = cluster.make_command("bench", *volumes, *flags)
             self.process = subprocess.Popen(command, stdout=report, stderr=log)
@@ -38,6 +39,10 @@ class BenchProcess:
 
     def __exit__(self, *exception_info: object) -> None:
         self.kill()
+
+    def get_elapsed_seconds(self) -> float:
+        """Return the time since the load started."""
+        return time.time() - (self._directory / "ready").stat().st_mtime
 
     def read_log(self) -> str:
         return self._log_path.read_text()
