@@ -36,6 +36,7 @@ run_stage() {
       build_release_tree
       build_tree build package
       scripts/build_release.sh 0.1.0
+      scripts/build_release.sh f8caeae
       run_pytest
       ;;
     simulator)

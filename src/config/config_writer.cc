@@ -52,6 +52,20 @@ std::vector<FormattedSetting> format_host_settings(const Settings& settings) {
   return formatted;
 }
 
+// Omits the settings that release f8caeae would refuse, unless they differ from their defaults, so
+// that its gateways can read the file.
+std::vector<FormattedSetting> format_cluster_settings(const Settings& settings) {
+  constexpr auto kNewKeys = std::to_array<std::string_view>({"upgrade.allow_duplicate_writes"});
+  const std::vector<FormattedSetting> defaults = format_settings({});
+  std::vector<FormattedSetting> formatted = format_settings(settings);
+  std::erase_if(formatted, [&](const FormattedSetting& setting) {
+    return std::ranges::count(kNewKeys, setting.key) > 0 &&
+           std::ranges::find(defaults, setting.key, &FormattedSetting::key)->toml_value ==
+               setting.toml_value;
+  });
+  return formatted;
+}
+
 template <typename NodeConfig>
 void write_node(std::ostream& output, const NodeConfig& node, const std::string& base_directory) {
   write_string(output, "name", node.name);
@@ -115,7 +129,7 @@ std::string format_cluster_config(const ClusterConfig& config, const std::string
   if (!config.certificate_directory.empty()) {
     write_path(output, "certificate_directory", config.certificate_directory, base_directory);
   }
-  write_settings(output, format_settings(config.settings));
+  write_settings(output, format_cluster_settings(config.settings));
   write_tables(output, config, base_directory);
   return output.str();
 }

@@ -104,6 +104,13 @@ struct Settings {
     // Sessions per pool. At the limit, a new session replaces the longest-silent one.
     uint64_t max_count = 8192;
   } session;
+
+  // Applies once, when a pool of release 0.1.0 is first opened.
+  struct Upgrade {
+    // Whether each NVMe host that may write a shared volume gets --allow-duplicate-writes for it.
+    // Otherwise its writes fail until an operator grants that.
+    bool allow_duplicate_writes = false;
+  } upgrade;
 };
 
 }  // namespace pairstore

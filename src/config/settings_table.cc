@@ -112,6 +112,7 @@ std::vector<Setting> bind_settings(Settings& settings) {
       bind_rate("rebuild.bytes_per_second", settings.rebuild.bytes_per_second),
       bind_rate("scrub.bytes_per_second", settings.scrub.bytes_per_second),
       bind_duration("scrub.interval", settings.scrub.interval),
+      bind_boolean("upgrade.allow_duplicate_writes", settings.upgrade.allow_duplicate_writes),
   };
 }
 

@@ -127,6 +127,8 @@ void Ownership::start_serving(ReplySink& reply_sink) {
   proto::PoolLifetime lifetime;
   lifetime.set_data_generation(mailbox_.get_record().data_generation());
   lifetime.set_follows_data_loss(mailbox_.get_record().data_loss_epoch() != 0);
+  lifetime.set_withholds_duplicate_writes(
+      !node_.pool.get_settings().upgrade.allow_duplicate_writes);
   lifetime.set_seed(node_.runtime.generate_uuid().to_bytes());
   server_ = std::make_unique<PoolServer>(PoolServer::Dependencies{
       .clock = node_.runtime,

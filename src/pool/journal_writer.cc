@@ -71,6 +71,11 @@ void JournalWriter::begin_lifetime() {
   if (state_.get_catalog().is_in_lifetime(lifetime_.data_generation())) return;
   proto::JournalCommand command;
   *command.mutable_begin_lifetime() = lifetime_;
+  // The field only affects mappings of release 0.1.0. Any other pool may have a mirror of release
+  // f8caeae, which would refuse it.
+  if (state_.get_catalog().has_lifetime() || state_.get_access().get_mapping_count() == 0) {
+    command.mutable_begin_lifetime()->clear_withholds_duplicate_writes();
+  }
   PAIRSTORE_CHECK(append_encoded_command({}, command.SerializeAsString()));
 }
 

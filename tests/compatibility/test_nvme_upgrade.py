@@ -1,36 +1,82 @@
 """NVMe hosts of a pair that release 0.1.0 has set up."""
 
-import dataclasses
-
 import pytest
 
-from harness.cluster import CONTROLLERS, WATCHDOGS
-from harness.nvme_initiator import SECTOR_SIZE, SUCCESS, NvmeInitiator, get_namespace_id
-from harness.releases import build_release
+from harness.cluster import CONTROLLERS, PAIR_NODES, STALL_TOLERANT_SETTINGS, WATCHDOGS
+from harness.nvme_initiator import (SECTOR_SIZE, SUCCESS, WRITE_PROTECTED, NvmeInitiator,
+                                    get_namespace_id)
+from harness.releases import FIRST_RELEASE, PREVIOUS_RELEASE, make_release_view
+
+SETTINGS = {**STALL_TOLERANT_SETTINGS, "giveback.automatic": False, "checkpoint.interval": "1h"}
 
 
-@pytest.mark.parametrize("is_crash", [False, True], ids=["clean-stop", "dirty-journals"])
-def test_host_keeps_its_names_and_its_shared_volume(unstarted_cluster, is_crash):
-    cluster = unstarted_cluster
-    released = dataclasses.replace(cluster, binary=build_release("0.1.0") / "pairstore")
-    released.start(settings={"giveback.automatic": False, "checkpoint.interval": "1h"})
+def create_shared_volume(released):
+    """Return an NVMe host that has written the shared volume, and the namespace's ID and UUID."""
+    released.start(settings=SETTINGS)
     volumes = [released.create_volume(name) for name in ("shared", "private")]
     initiator = NvmeInitiator(released, "db1", *volumes)
     released.run("volume", "share", "shared")
     namespace_id = get_namespace_id(released, "shared")
     path = initiator.connect_path("pair0-a")
-    uuid = path.read_namespace_uuid(namespace_id)
     assert path.write_sector(namespace_id, b"a") == SUCCESS
+    return initiator, namespace_id, path.read_namespace_uuid(namespace_id)
+
+
+def connect_owner(cluster, initiator):
+    [pool] = cluster.wait_for_pools("pair0-a", state="online")
+    return initiator.connect_path(pool["current_owner"])
+
+
+def has_grant(cluster):
+    return "allow_duplicate_writes" in cluster.run_json("volume", "show", "shared")["hosts"][0]
+
+
+@pytest.mark.parametrize("is_granted", [False, True], ids=["default", "granted"])
+@pytest.mark.parametrize("is_crash", [False, True], ids=["clean-stop", "dirty-journals"])
+def test_only_the_operator_grants_duplicate_writes(unstarted_cluster, is_crash, is_granted):
+    cluster = unstarted_cluster
+    released = make_release_view(cluster, FIRST_RELEASE)
+    initiator, namespace_id, uuid = create_shared_volume(released)
 
     if is_crash:
         released.run_dev("kill", *WATCHDOGS, *CONTROLLERS)
     released.stop()
+    if is_granted:
+        with cluster.config_path.open("a") as cluster_file:
+            cluster_file.write("\n[upgrade]\nallow_duplicate_writes = true\n")
     cluster.run_dev("up")
 
-    path = initiator.connect_path(cluster.get_pools("pair0-a")[0]["current_owner"])
+    path = connect_owner(cluster, initiator)
     assert path.read_namespace_uuid(namespace_id) == uuid
     assert path.read_sector(namespace_id).data == b"a" * SECTOR_SIZE
-    assert path.write_sector(namespace_id, b"b") == SUCCESS
-    assert cluster.run_json("volume", "show", "shared")["hosts"][0]["allow_duplicate_writes"]
+    assert path.write_sector(get_namespace_id(cluster, "private"), b"b") == SUCCESS
+    expected_status = SUCCESS if is_granted else WRITE_PROTECTED
+    assert path.write_sector(namespace_id, b"b") == expected_status
+    assert has_grant(cluster) == is_granted
     refusal = cluster.run("volume", "share", "private", expected_status=1)
     assert "--allow-duplicate-writes" in refusal.stderr
+
+    # The decision is stored, so a replay under the opposite setting keeps it.
+    cluster.run_dev("kill", *WATCHDOGS, *CONTROLLERS)
+    cluster.run_dev("up", "--set", f"upgrade.allow_duplicate_writes={not is_granted}")
+    path = connect_owner(cluster, initiator)
+    assert path.write_sector(namespace_id, b"c") == expected_status
+    cluster.run("volume", "map", "shared", "db1", "--allow-duplicate-writes")
+    assert path.write_sector(namespace_id, b"d") == SUCCESS
+
+
+def test_grant_in_a_journal_of_the_previous_release_stays(unstarted_cluster):
+    cluster = unstarted_cluster
+    first_release = make_release_view(cluster, FIRST_RELEASE)
+    initiator, namespace_id, _ = create_shared_volume(first_release)
+    first_release.stop()
+    previous_release = make_release_view(cluster, PREVIOUS_RELEASE)
+    previous_release.run_dev("up")
+    assert connect_owner(previous_release, initiator).write_sector(namespace_id, b"b") == SUCCESS
+    assert previous_release.get_pools("pair0-a")[0]["journal_used_bytes"] > 0
+    previous_release.run_dev("kill", *PAIR_NODES)
+    previous_release.stop()
+
+    cluster.run_dev("up")
+    assert connect_owner(cluster, initiator).write_sector(namespace_id, b"c") == SUCCESS
+    assert has_grant(cluster)

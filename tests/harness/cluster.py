@@ -14,6 +14,7 @@ COMMAND_TIMEOUT_SECONDS = 300
 CONTROLLERS = ("pair0-a", "pair0-b")
 SHELVES = ("pair0-shelf0", "pair0-shelf1", "pair0-shelf2")
 WATCHDOGS = ("pair0-a-watchdog", "pair0-b-watchdog")
+PAIR_NODES = (*WATCHDOGS, *CONTROLLERS, *SHELVES)
 # On an overloaded machine a controller can stall for long enough to lose its pools or its mirror.
 # Longer timeouts keep such a second fault out of a test of crashes.
 STALL_TOLERANT_SETTINGS = {"watchdog.hang_timeout": "5s", "detection.peer_timeout": "5s"}

@@ -160,7 +160,7 @@ Status PoolState::begin_lifetime(const proto::PoolLifetime& lifetime) {
   catalog_.begin_lifetime(lifetime);
   if (is_first) {
     access_.upgrade_writers();
-    access_.upgrade_mappings();
+    if (!lifetime.withholds_duplicate_writes()) access_.upgrade_mappings();
   }
   if (lifetime.follows_data_loss()) access_.require_remap();
   if (!is_first || lifetime.follows_data_loss()) access_.detach_administrator_writers();

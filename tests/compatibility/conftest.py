@@ -1,0 +1,48 @@
+"""A test runs once for each earlier release, unless it parametrizes `release` itself."""
+
+import contextlib
+
+import pytest
+
+from harness.gateway import Gateway
+from harness.releases import RELEASES, build_release, make_release_view
+from harness.writer import VerifyingWriter
+
+
+@pytest.fixture(params=RELEASES)
+def release(request):
+    return request.param
+
+
+@pytest.fixture
+def release_directory(release):
+    return build_release(release)
+
+
+@pytest.fixture
+def unstarted_released(unstarted_cluster, release):
+    """The test's cluster, as the commands of the release see it."""
+    return make_release_view(unstarted_cluster, release)
+
+
+@pytest.fixture
+def released(unstarted_released):
+    """The same, after the release has started it."""
+    return unstarted_released.start(
+        settings={"giveback.automatic": False, "checkpoint.interval": "1h"})
+
+
+@pytest.fixture
+def start_writer():
+    """A function that starts verified load on a volume, through a gateway of the given view."""
+    with contextlib.ExitStack() as stack:
+
+        def start(view, volume):
+            gateway = stack.enter_context(Gateway(view, [volume]))
+            writer = VerifyingWriter(gateway.connect(volume), seed=volume)
+            writer.start_load()
+            stack.callback(writer.stop_load)
+            writer.wait_for_progress()
+            return writer
+
+        yield start
