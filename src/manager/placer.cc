@@ -29,7 +29,9 @@ Task<Result<Samples>> fetch_samples(Runtime& runtime, const ClusterConfig& confi
         .used_fraction = taken_bytes / capacity,
         .survivor_load = estimate_survivor_load(
             std::span(views).subspan(index - pool.pool_index, pool.get_pair().pools.size())),
-        .free_bytes = capacity_bytes - std::min(capacity_bytes, taken_bytes)};
+        // Release 0.1.0 reports no space, and cannot reserve any.
+        .free_bytes =
+            status.has_space() ? capacity_bytes - std::min(capacity_bytes, taken_bytes) : 0};
   }
   co_return samples;
 }

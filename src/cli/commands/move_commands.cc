@@ -100,6 +100,12 @@ Status cancel_volume_move(const ApiCaller& api, const MoveArguments& arguments) 
   if (!listing) return forward_error(listing);
   for (const Json& move : listing->at("moves")) {
     if (!absl::c_linear_search(move.at("volumes"), Json(arguments.name))) continue;
+    // Such a manager does not read the request's body.
+    if (arguments.accepts_data_loss && !move.contains("prepared")) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the manager runs release 0.1.0, which does not support "
+                        "--accept-data-loss; upgrade the managers first");
+    }
     const std::string path = make_resource_path("moves", move.at("id").get<std::string>());
     return check_response(
         api.send_request("DELETE", path, {{"accept_data_loss", arguments.accepts_data_loss}}));

@@ -4,6 +4,7 @@
 
 #include "config/units.h"
 #include "manager/admin/pool_view.h"
+#include "protocol/unknown_fields.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
@@ -65,8 +66,26 @@ Result<proto::QueryResult> PoolGateway::query_pool(const PoolLocator& pool,
 
 Status PoolGateway::execute_command(const PoolLocator& pool, const proto::Command& command,
                                     Duration timeout) {
+  if (Status status = check_fields_supported(pool, command, timeout); !status) return status;
   const ClientCall<void> call = [&](PoolClient& client) { return client.execute_command(command); };
   return run_task<void>([&](Runtime&) { return call_pool(pool, call, timeout); });
+}
+
+Status PoolGateway::check_fields_supported(const PoolLocator& pool, const proto::Command& command,
+                                           Duration timeout) {
+  const std::optional<std::string> field_name = find_field_after_first_release(command);
+  if (!field_name) return {};
+  // Of all queries, only this one identifies release 0.1.0 in an empty pool. The answer stays
+  // valid, because that release cannot serve a pool after a later one.
+  proto::MoveQuery query;
+  query.mutable_list_moves();
+  const Result<proto::MoveQueryResult> listing = query_moves({pool}, query, timeout).front();
+  if (!listing) return forward_error(listing);
+  if (listing->protocol_version() != 0) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "pool {} runs release 0.1.0, which does not support the option '{}'; nothing "
+                    "was changed; upgrade {} first, as CHANGELOG.md describes",
+                    pool.get_pool().name, *field_name, pool.get_pair().name);
 }
 
 void PoolGateway::cancel_tasks() {

@@ -62,6 +62,9 @@ class PoolGateway {
     promise.set_value(co_await running_task);
   }
 
+  // Fails if the pool would ignore a field of command. Releases after 0.1.0 refuse such a command.
+  Status check_fields_supported(const PoolLocator& pool, const proto::Command& command,
+                                Duration timeout);
   void start_task(std::move_only_function<Task<>(Runtime&)> start);
   template <typename T>
   Task<Result<T>> call_pool(PoolLocator pool, ClientCall<T> call, Duration timeout);
