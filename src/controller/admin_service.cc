@@ -1,6 +1,6 @@
 #include "controller/admin_service.h"
 
-#include "config/settings_table.h"
+#include "config/controller_values.h"
 #include "ha/ownership_record.h"
 #include "pool/loss_list.h"
 
@@ -23,7 +23,8 @@ Status execute_disk_request(const Coordinator& coordinator, const proto::AdminRe
                               saturate_index(request.fail_disk().slot_index())});
 }
 
-proto::ControllerConfiguration describe_configuration(const PoolLocator& pool) {
+proto::ControllerConfiguration describe_configuration(const PoolLocator& pool,
+                                                      size_t controller_index) {
   proto::ControllerConfiguration configuration;
   configuration.set_capacity_bytes(pool.get_pool().capacity_bytes);
   configuration.set_data_disks_per_shelf(pool.get_pool().data_disks_per_shelf);
@@ -33,6 +34,9 @@ proto::ControllerConfiguration describe_configuration(const PoolLocator& pool) {
   for (size_t index = 0; index < settings.size(); ++index) {
     if (settings[index].toml_value == defaults[index].toml_value) continue;
     configuration.add_setting_assignments(settings[index].key + "=" + settings[index].toml_value);
+  }
+  for (const auto& [key, value] : format_controller_values(pool, controller_index)) {
+    (*configuration.mutable_controller_values())[key] = value;
   }
   return configuration;
 }
@@ -47,7 +51,7 @@ AdminService::AdminService(const Dependencies& dependencies)
       load_(dependencies.load),
       events_(dependencies.events),
       options_(dependencies.options),
-      configuration_(describe_configuration(options_.pool)) {}
+      configuration_(describe_configuration(options_.pool, options_.controller_index)) {}
 
 void AdminService::add_connection(std::unique_ptr<Connection> connection) {
   connections_.push_front({.connection = std::move(connection)});

@@ -1,5 +1,6 @@
 """What the controllers run with counts, not what lies in their directories or in another file."""
 
+import itertools
 import subprocess
 
 from harness.cluster import CONTROLLERS
@@ -38,3 +39,20 @@ def test_fault_markers_affect_only_nodes_that_dev_started(cluster):
             cluster.wait_for_pools(mirror_state="in_sync")
         finally:
             controller.terminate()
+
+
+def test_status_and_nvme_list_report_the_addresses_that_the_controllers_listen_on(cluster):
+    subsystems = cluster.run_json("nvme", "list")
+    lines = cluster.config_path.read_text().splitlines(keepends=True)
+    removed_keys = ("nvme_address", "metrics_address")
+    cluster.config_path.write_text(
+        "".join(line for line in lines if not line.startswith(removed_keys)))
+
+    assert cluster.run_json("nvme", "list") == subsystems
+    for pool in cluster.get_pools():
+        for controller, key in itertools.product(CONTROLLERS, removed_keys):
+            assert f"{controller} runs with {key} = 127.0.0.1:" in pool["configuration_mismatch"]
+
+    cluster.run("rolling-restart")
+    cluster.wait_for_pools(configuration_mismatch="")
+    assert "no controller is" in cluster.run("nvme", "list", expected_status=1).stderr

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "config/settings_table.h"
+#include "config/controller_values.h"
 #include "config/units.h"
 
 namespace pairstore {
@@ -31,7 +31,16 @@ RunningConfiguration get_running_configuration(const PoolLocator& pool,
     // A later release can have settings that this one does not know.
     std::ignore = apply_assignment(running.settings, assignment);
   }
+  // These have no effect on a running pool.
+  running.settings.upgrade = pool.get_settings().upgrade;
   return running;
+}
+
+std::optional<std::string> find_running_value(const PoolView& view, size_t controller_index,
+                                              const std::string& key) {
+  const Result<proto::PoolStatus>& reply = view.replies[controller_index];
+  if (!reply || reply->configuration().controller_values().count(key) == 0) return std::nullopt;
+  return reply->configuration().controller_values().at(key);
 }
 
 std::string describe_configuration_mismatch(const PoolView& view) {
@@ -41,11 +50,19 @@ std::string describe_configuration_mismatch(const PoolView& view) {
     const Result<proto::PoolStatus>& reply = view.replies[controller_index];
     if (!reply) continue;
     const auto running = format_configuration(get_running_configuration(view.pool, *reply));
+    const auto compare_value = [&](const FormattedSetting& in_file, const std::string& value) {
+      if (value == in_file.toml_value) return;
+      mismatches.push_back(fmt::format("{} runs with {} = {}, not {}",
+                                       view.get_controller_name(controller_index), in_file.key,
+                                       value, in_file.toml_value));
+    };
     for (size_t index = 0; index < expected.size(); ++index) {
-      if (running[index].toml_value == expected[index].toml_value) continue;
-      mismatches.push_back(
-          fmt::format("{} runs with {} = {}, not {}", view.get_controller_name(controller_index),
-                      running[index].key, running[index].toml_value, expected[index].toml_value));
+      compare_value(expected[index], running[index].toml_value);
+    }
+    for (const FormattedSetting& in_file : format_controller_values(view.pool, controller_index)) {
+      if (const auto value = find_running_value(view, controller_index, in_file.key)) {
+        compare_value(in_file, *value);
+      }
     }
   }
   return fmt::format("{}", fmt::join(mismatches, "; "));

@@ -15,6 +15,11 @@ struct RunningConfiguration {
 RunningConfiguration get_running_configuration(const PoolLocator& pool,
                                                const proto::PoolStatus& status);
 
+// Returns the value that a controller runs with for a key of format_controller_values(), or nullopt
+// if it has not answered or is of an older release.
+std::optional<std::string> find_running_value(const PoolView& view, size_t controller_index,
+                                              const std::string& key);
+
 // Names the values with which a controller runs that differ from the caller's cluster file. Empty
 // if there are none.
 std::string describe_configuration_mismatch(const PoolView& view);
