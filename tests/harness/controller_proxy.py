@@ -22,7 +22,7 @@ class ControllerProxy:
         self._held_server: Optional[socket.socket] = None
         self._is_released = threading.Event()
         self._sockets: list[socket.socket] = []
-        text = cluster.config_path.read_text()
+        text = (cluster.host_file or cluster.config_path).read_text()
         [pair] = tomllib.loads(text)["pairs"]
         for controller in pair["controllers"]:
             first_port = int(controller["address"].split(":")[1])

@@ -1,5 +1,7 @@
 #include "host/client/pool_client.h"
 
+#include <set>
+
 #include "host/client/request_dispatcher.h"
 #include "protocol/volume_rules.h"
 
@@ -12,6 +14,14 @@ Result<Message> parse_reply(const Result<Bytes>& reply) {
   if (auto message = parse_message<Message>(*reply)) return std::move(*message);
   return make_error(ErrorCode::kProtocolError, "reply of {} bytes is not a valid {}", reply->size(),
                     Message().GetTypeName());
+}
+
+proto::Command make_attach_command(VolumeId volume_id, bool is_forced) {
+  proto::Command command;
+  auto& attachment = *command.mutable_access()->mutable_attach_volume();
+  attachment.set_volume_id(volume_id);
+  attachment.set_is_forced(is_forced);
+  return command;
 }
 
 // Adds the session and the control messages to a RequestDispatcher.
@@ -75,6 +85,9 @@ class SessionClient final : public PoolClient {
     start_session();
     const auto reply = co_await exchange_message(HostOpcode::kCommand, command.SerializeAsString(),
                                                  Purpose::kUserRequest);
+    if (reply && command.access().has_attach_volume()) {
+      attached_volume_ids_.insert(command.access().attach_volume().volume_id());
+    }
     co_return reply ? Status() : forward_error(reply);
   }
 
@@ -220,7 +233,7 @@ class SessionClient final : public PoolClient {
     proto::OpenSession request;
     request.set_instance_name(options_.instance_name);
     request.set_origin(options_.origin);
-    request.set_can_resume_writes(options_.instance_name.empty());
+    request.set_can_resume_writes(true);
     request.set_incarnation(incarnation_);
     request.set_expired_client_id(
         std::max(get_statistics().client_id, options_.last_older_client_id));
@@ -232,15 +245,30 @@ class SessionClient final : public PoolClient {
     if (!grant) co_return forward_error(grant);
     if (first_client_id_ == 0) first_client_id_ = grant->client_id();
 
+    dispatcher_.set_session(grant->client_id(), /*is_ready=*/false);
     if (!options_.instance_name.empty()) {
-      dispatcher_.set_session(grant->client_id(), /*is_ready=*/false);
       proto::Command command;
       command.mutable_fence_earlier_sessions();
       const auto fence_reply = co_await exchange_message(
           HostOpcode::kCommand, command.SerializeAsString(), Purpose::kSession);
       if (!fence_reply) co_return forward_error(fence_reply);
     }
-    dispatcher_.set_session(grant->client_id(), /*is_ready=*/true);
+    const Status status = co_await reattach_volumes();
+    if (status) dispatcher_.set_session(grant->client_id(), /*is_ready=*/true);
+    co_return status;
+  }
+
+  // A successor's attach is certain to suspend only the sessions that have attached the volume, so
+  // the session that replaces an expired one attaches before it writes.
+  Task<Status> reattach_volumes() {
+    for (const VolumeId volume_id : std::set(attached_volume_ids_)) {
+      const proto::Command command = make_attach_command(volume_id, /*is_forced=*/false);
+      const auto reply = co_await exchange_message(HostOpcode::kCommand,
+                                                   command.SerializeAsString(), Purpose::kSession);
+      // Other refusals concern one volume, whose writes get the same error.
+      if (!reply && reply.error().code == ErrorCode::kSessionExpired)
+        co_return forward_error(reply);
+    }
     co_return Status();
   }
 
@@ -248,6 +276,7 @@ class SessionClient final : public PoolClient {
   PoolClientOptions options_;
   uint64_t incarnation_;
   ClientId first_client_id_ = 0;
+  std::set<VolumeId> attached_volume_ids_;
   RequestDispatcher dispatcher_;
   Condition session_condition_;
   bool is_session_started_ = false;
@@ -257,11 +286,7 @@ class SessionClient final : public PoolClient {
 }  // namespace
 
 Task<Status> PoolClient::attach_volume(VolumeId volume_id, bool is_forced) {
-  proto::Command command;
-  auto& attachment = *command.mutable_access()->mutable_attach_volume();
-  attachment.set_volume_id(volume_id);
-  attachment.set_is_forced(is_forced);
-  return execute_command(command);
+  return execute_command(make_attach_command(volume_id, is_forced));
 }
 
 std::unique_ptr<PoolClient> create_pool_client(Runtime& runtime, const PoolLocator& pool,

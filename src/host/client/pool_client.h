@@ -13,8 +13,7 @@ namespace pairstore {
 
 struct PoolClientOptions {
   // Stable across restarts of this client. If it is not empty, the client fences every earlier
-  // incarnation with the same name before it sends its first read, write or command. Otherwise
-  // no write that it has left unanswered is applied after another client has attached the volume.
+  // incarnation with the same name before it sends its first read, write or command.
   std::string instance_name;
   // With the cluster file, the machine or gateway that writes. See protocol/writer_name.h.
   std::string origin;
@@ -73,7 +72,8 @@ class PoolClient {
   // A coroutine that has awaited one of these tasks may destroy the client.
   virtual Task<Status> execute_command(proto::Command command) = 0;
   // Takes the volume's writer claim, which the first write would otherwise do. is_forced fences the
-  // claim's holder.
+  // claim's holder. Once this has succeeded, no unanswered write of a dead client that had attached
+  // the volume is applied, nor one that a running client has cancelled.
   Task<Status> attach_volume(VolumeId volume_id, bool is_forced);
   // An empty volume_name selects every volume. Opens no session, and so fences nothing.
   virtual Task<Result<proto::QueryResult>> query_volumes(std::string volume_name) = 0;

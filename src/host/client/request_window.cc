@@ -114,6 +114,10 @@ void RequestWindow::finish_request(Request& request, Status status) {
 }
 
 void RequestWindow::reissue_request(Request& request) {
+  if (!request.operation->status) {
+    finish_request(request, {});
+    return;
+  }
   reissues_.push_back({.operation = request.operation,
                        .header = request.header,
                        .split_index = request.split_index});
@@ -161,6 +165,13 @@ void RequestWindow::cancel_operations(VolumeId volume_id, const Error& error) {
   }
   if (const auto deferred = deferred_volumes_.extract(volume_id)) {
     for (const Request& request : deferred.mapped().requests) release_operation(request.operation);
+  }
+  for (const Request& request : std::exchange(reissues_, {})) {
+    if (request.operation->status) {
+      reissues_.push_back(request);
+    } else {
+      release_operation(request.operation);
+    }
   }
   for (const OperationHandle operation : operations) release_operation(operation);
 }

@@ -213,9 +213,14 @@ class VolumeClient final : public PoolClient {
 
   Task<Status> attach_at_location(proto::Command command) {
     while (true) {
-      command.mutable_access()->mutable_attach_volume()->set_volume_id(location_.volume_id);
-      Status status = co_await location_.client->execute_command(command);
+      const Location location = location_;
+      command.mutable_access()->mutable_attach_volume()->set_volume_id(location.volume_id);
+      Status status = co_await location.client->execute_command(command);
       if (status) is_attached_ = true;
+      if (status && location != location_) {
+        command.mutable_access()->mutable_attach_volume()->clear_is_forced();
+        continue;
+      }
       if (!has_moved(status)) co_return status;
       status = co_await update_location();
       if (!status) co_return status;
@@ -275,11 +280,16 @@ class VolumeClient final : public PoolClient {
     }
     if (location_ != source) co_return Status();
     if (!check) co_return check;
+    // The writer claim has moved too. The new session joins it before it writes, so that its end
+    // releases the claim and a successor's attach suspends it. The writes report a refusal.
+    if (is_attached_) {
+      const Status attachment =
+          co_await destination.client->attach_volume(destination.volume_id, /*is_forced=*/false);
+      if (location_ != source) co_return Status();
+      if (!attachment && attachment.error().is_retryable()) co_return attachment;
+    }
     is_identity_checked_ = *identity;
     location_ = destination;
-    // The writer claim has moved too. Joining it lets the end of the new session release it.
-    if (is_attached_)
-      attachment_ = location_.client->attach_volume(location_.volume_id, /*is_forced=*/false);
     co_return status;
   }
 
@@ -322,7 +332,6 @@ class VolumeClient final : public PoolClient {
   std::vector<Callback<Status>> location_waiters_;
   Condition refusal_condition_;
   bool is_attached_ = false;
-  Task<Status> attachment_;
   Task<> tracking_task_;
 };
 

@@ -84,8 +84,14 @@ void Transmission::handle_drain() { update_memory_use(); }
 void Transmission::handle_close(const Error& /*error*/) {
   // After NBD_CMD_DISC, the protocol requires that the requests are still executed.
   const bool is_abandoned = state_ != State::kStopped;
+  if (is_abandoned && request_bytes_ > 0) {
+    status_ = make_error(ErrorCode::kCancelled, "the client left requests unanswered");
+  }
   stream_.reset();
   stop_reading();
+  if (is_abandoned) {
+    for (const auto& request : std::exchange(held_writes_, {})) finish_request(*request, status_);
+  }
   const bool was_last_client = admission_.remove_client(negotiated_.export_index);
   // Abandoned requests must not use the volume's limit, nor delay the next connection.
   if (was_last_client && is_abandoned) volume_.client->cancel_requests(volume_.volume_id);
@@ -170,6 +176,11 @@ void Transmission::submit_request(std::unique_ptr<Request> request) {
     submit_block_status(std::move(request));
     return;
   }
+  if (command != Command::kRead && !is_attached_) {
+    held_writes_.push_back(std::move(request));
+    if (held_writes_.size() == 1) attachment_task_ = attach_before_writes();
+    return;
+  }
   const uint64_t offset = request->header.offset.get();
   const uint32_t length = request->header.length.get();
   const MutableByteSpan buffer(request->buffer.get(), request->buffer_size);
@@ -183,6 +194,18 @@ void Transmission::submit_request(std::unique_ptr<Request> request) {
     volume_.client->write(volume_.volume_id, offset, buffer, std::move(on_complete));
   } else {
     volume_.client->zero(volume_.volume_id, offset, length, std::move(on_complete));
+  }
+}
+
+// The client may come from another gateway, which has died or been cut off since this one started.
+// The attach makes the pool refuse the writes that the client has left unanswered there.
+Task<> Transmission::attach_before_writes() {
+  const Status status =
+      co_await volume_.client->attach_volume(volume_.volume_id, /*is_forced=*/false);
+  is_attached_ = status.has_value();
+  for (auto& request : std::exchange(held_writes_, {})) {
+    request->validation = status;
+    submit_request(std::move(request));
   }
 }
 

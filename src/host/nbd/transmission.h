@@ -16,7 +16,8 @@ class Transmission final : private StreamHandler {
                NegotiatedExport negotiated, Admission& admission);
 
   // Ends once the connection has closed and the pool has answered all of its requests. Returns an
-  // error if the client violated the protocol, and kCancelled if shut_down() has disconnected it.
+  // error if the client violated the protocol. Returns kCancelled if shut_down() has disconnected
+  // it, or if it has closed the connection with unanswered requests.
   Task<Status> serve_requests();
   // Reads no more requests. The connection closes once those already submitted are answered.
   void shut_down();
@@ -51,6 +52,7 @@ class Transmission final : private StreamHandler {
   void admit_request();
   void consume_payload(ByteSpan& data);
   void submit_request(std::unique_ptr<Request> request);
+  Task<> attach_before_writes();
   void submit_block_status(std::unique_ptr<Request> request);
   void finish_request(const Request& request, const Status& status, ByteSpan reply_data = {});
   void update_memory_use();
@@ -68,6 +70,9 @@ class Transmission final : private StreamHandler {
   uint64_t memory_bytes_ = 0;   // request_bytes_ plus queued replies, as reported to admission_.
   Condition stop_condition_;
   Task<> admission_task_;
+  bool is_attached_ = false;
+  std::vector<std::unique_ptr<Request>> held_writes_;  // They wait for attachment_task_.
+  Task<> attachment_task_;
 };
 
 }  // namespace pairstore::nbd

@@ -200,6 +200,40 @@ TEST_F(PoolClientTest, RepeatsOnlyCertainlyUnappliedRequestsAfterSessionExpiry) 
   EXPECT_THAT(get_requests(1), IsEmpty());
 }
 
+TEST_F(PoolClientTest, AttachesAgainBeforeItWritesInANewSession) {
+  open_session();
+  auto attachment = client_->attach_volume(1, /*is_forced=*/true);
+  take_request().send_reply(kOk);
+  ASSERT_TRUE(run_task(std::move(attachment)));
+  start_write();
+  take_request().send_reply(kSessionExpired);
+  take_request().grant_session(kClientId + 1);
+
+  const Request request = take_request();
+  const auto command = request.parse_payload<proto::Command>().access().attach_volume();
+  EXPECT_EQ(request.header.client_id, kClientId + 1);
+  EXPECT_EQ(command.volume_id(), 1);
+  EXPECT_FALSE(command.is_forced());
+  EXPECT_THAT(get_requests(), IsEmpty());
+  request.send_reply(kOk);
+  EXPECT_EQ(take_request().header.opcode, HostOpcode::kWrite);
+}
+
+TEST_F(PoolClientTest, DoesNotRepeatSuspendedWritesThatAreCancelled) {
+  open_session();
+  start_write();
+  start_write(512);
+  const Request first = take_request();
+  const Request second = take_request();
+  first.send_reply(kWritesSuspended);
+  const Request resumption = take_request();
+  client_->cancel_requests(1);
+  second.send_reply(kWritesSuspended);
+  resumption.send_reply(kOk);
+  EXPECT_THAT(get_results(), ElementsAre(kCancelled, kCancelled));
+  EXPECT_THAT(get_requests(), IsEmpty());
+}
+
 TEST_F(PoolClientTest, RefusesAnEpochThatIsBehindACommittedLsn) {
   open_session();
   start_write();

@@ -1,0 +1,79 @@
+"""A write that the network has delayed does not overwrite the data of its sender's successor."""
+
+import contextlib
+
+import nbd
+import pytest
+
+from end_to_end.test_writers import BLOCK_SIZE, make_host, read_block, write_block
+from harness.cluster import COMMAND_TIMEOUT_SECONDS
+from harness.controller_proxy import ControllerProxy
+from harness.gateway import Gateway
+
+LATE_BLOCK = b"L" * BLOCK_SIZE
+
+
+def start_delayed_write(proxy, gateway):
+    """Return a connection whose write the proxy holds."""
+    handle = gateway.connect("data")
+    handle.pwrite(b"a" * BLOCK_SIZE, 0)
+    proxy.hold_write(LATE_BLOCK[:512])
+    handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(LATE_BLOCK)), 0)
+    assert proxy.is_holding_write.wait(COMMAND_TIMEOUT_SECONDS)
+    return handle
+
+
+def deliver_delayed_write(proxy):
+    proxy.release_write()
+    assert proxy.has_answered_write.wait(COMMAND_TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("kind", ["registered", "cluster-file"])
+@pytest.mark.parametrize("event", ["killed", "killed-beside-successor", "abandoned"])
+def test_gateway_does_not_overwrite_its_successor_on_another_socket(cluster, kind, event):
+    cluster.create_volume("data")
+    host = cluster if kind == "cluster-file" else make_host(cluster, "h1", kind)
+    with contextlib.ExitStack() as stack:
+        proxy = stack.enter_context(ControllerProxy(host))
+        first = stack.enter_context(Gateway(proxy.view, ["data"]))
+        if event != "killed":
+            successor = stack.enter_context(Gateway(host, ["data"]))
+            write_block(successor, "a")
+        handle = start_delayed_write(proxy, first)
+        if event != "abandoned":
+            first.process.kill()
+            first.process.wait()
+        del handle
+        if event == "killed":
+            successor = stack.enter_context(Gateway(host, ["data"]))
+        write_block(successor, "b")
+        deliver_delayed_write(proxy)
+        if event == "abandoned":
+            # A new connection's request follows every request of the closed one.
+            assert first.connect("data").pread(BLOCK_SIZE, 0) == b"b" * BLOCK_SIZE
+        assert read_block(cluster) == b"b" * BLOCK_SIZE
+
+
+def test_killed_gateway_does_not_overwrite_another_host_on_a_shared_volume(cluster):
+    cluster.run("volume", "create", "data", "--size", "1M", "--shared")
+    first_host, second_host = (make_host(cluster, name, "registered") for name in ("h1", "h2"))
+    with ControllerProxy(first_host) as proxy, Gateway(proxy.view, ["data"]) as first:
+        handle = start_delayed_write(proxy, first)
+        first.process.kill()
+        first.process.wait()
+        del handle
+        with Gateway(second_host, ["data"]) as successor:
+            write_block(successor, "b")
+        deliver_delayed_write(proxy)
+    assert read_block(cluster) == b"b" * BLOCK_SIZE
+
+
+def test_running_gateways_of_one_host_keep_writing_while_the_other_attaches(cluster):
+    cluster.create_volume("data")
+    host = make_host(cluster, "h1", "registered")
+    with Gateway(host, ["data"]) as first, Gateway(host, ["data"]) as second:
+        handle = first.connect("data")
+        for character in "abc":
+            write_block(second, "x")
+            handle.pwrite(character.encode() * BLOCK_SIZE, 0)
+            assert read_block(cluster) == character.encode() * BLOCK_SIZE
