@@ -26,8 +26,8 @@ BLOCK_SIZE = 4096
 class ReconnectingClient:
     """QEMU's NBD client, which holds its requests until a gateway listens again."""
 
-    def __init__(self, gateway, volume):
-        options = (f"driver=nbd,export={volume},reconnect-delay=3600,server.type=unix,"
+    def __init__(self, gateway, export_name):
+        options = (f"driver=nbd,export={export_name},reconnect-delay=3600,server.type=unix,"
                    f"server.path={gateway.socket_path}")
         self.process = subprocess.Popen(["qemu-io", "--image-opts", options], text=True,
                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE)

@@ -10,7 +10,9 @@
 namespace pairstore {
 namespace {
 
-constexpr std::string_view kClientFileHeader = "pairstore-clients 1";
+constexpr std::string_view kClientFileHeader = "pairstore-clients 2";
+// Version 1 lacks the last two fields of each line.
+constexpr std::string_view kFirstClientFileHeader = "pairstore-clients 1";
 // In /proc/PID/stat, counted from the field that follows the command name.
 constexpr int kStartTimeFieldIndex = 19;
 
@@ -20,10 +22,16 @@ bool may_be_running(const ClientRecord& client) {
   return read_process_start_time(client.process_id) == client.start_time;
 }
 
-std::string format_client_record(const ClientRecord& client) {
-  return fmt::format("{} {} {} {} {} {} {}\n", client.boot_id, client.process_id, client.start_time,
-                     client.export_name, client.volume_uuid, client.content_id,
-                     client.writer_change_count);
+bool have_same_process_and_export(const ClientRecord& first, const ClientRecord& second) {
+  return first.process_id == second.process_id && first.start_time == second.start_time &&
+         first.is_default_export == second.is_default_export &&
+         (first.is_default_export || first.volume_name == second.volume_name);
+}
+
+std::string format_client_record(const ClientRecord& client, size_t connection_count) {
+  return fmt::format("{} {} {} {} {} {} {} {:d} {}\n", client.boot_id, client.process_id,
+                     client.start_time, client.volume_name, client.volume_uuid, client.content_id,
+                     client.writer_change_count, client.is_default_export, connection_count);
 }
 
 }  // namespace
@@ -41,45 +49,61 @@ uint64_t read_process_start_time(pid_t process_id) {
 void ClientRegistry::load_records() {
   std::ifstream file(path_);
   std::string header;
-  if (!std::getline(file, header) || header != kClientFileHeader) return;
+  std::getline(file, header);
+  if (header != kClientFileHeader && header != kFirstClientFileHeader) return;
   ClientRecord client;
-  while (file >> client.boot_id >> client.process_id >> client.start_time >> client.export_name >>
+  size_t connection_count = 1;
+  while (file >> client.boot_id >> client.process_id >> client.start_time >> client.volume_name >>
          client.volume_uuid >> client.content_id >> client.writer_change_count) {
-    if (client.boot_id == boot_id_ && may_be_running(client)) earlier_records_.insert(client);
+    if (header == kClientFileHeader) file >> client.is_default_export >> connection_count;
+    if (client.boot_id != boot_id_ || !may_be_running(client)) continue;
+    earlier_counts_[client] = connection_count;
+    if (header == kFirstClientFileHeader) {
+      // The process may have used either export name.
+      ClientRecord default_client = client;
+      default_client.is_default_export = true;
+      earlier_counts_[default_client] = connection_count;
+    }
   }
 }
 
-const ClientRecord* ClientRegistry::find_earlier_record(const ClientRecord& client) const {
-  const auto record = std::ranges::find_if(earlier_records_, [&client](const ClientRecord& other) {
-    return other.process_id == client.process_id && other.start_time == client.start_time &&
-           other.export_name == client.export_name;
-  });
-  return record == earlier_records_.end() ? nullptr : &*record;
-}
-
-Status ClientRegistry::add_connection(const ClientRecord& client) {
-  if (connection_counts_[client]++ > 0) return {};
-  const ClientRecord* earlier = find_earlier_record(client);
-  auto replaced = earlier_records_.extract(earlier == nullptr ? client : *earlier);
-  Status status = save_records();
-  if (!status) {
-    connection_counts_.erase(client);
-    earlier_records_.insert(std::move(replaced));
+std::vector<ClientRecord> ClientRegistry::list_earlier_records(const ClientRecord& client) const {
+  std::vector<ClientRecord> records;
+  for (const auto& [record, count] : earlier_counts_) {
+    if (have_same_process_and_export(record, client)) records.push_back(record);
   }
-  return status;
+  return records;
 }
 
-Status ClientRegistry::remove_connection(const ClientRecord& client) {
-  if (--connection_counts_[client] > 0) return {};
-  connection_counts_.erase(client);
-  return save_records();
+Result<uint64_t> ClientRegistry::add_connection(const ClientRecord& client) {
+  const std::vector<ClientRecord> earlier = list_earlier_records(client);
+  if (!earlier.empty() && --earlier_counts_[earlier.front()] == 0) {
+    earlier_counts_.erase(earlier.front());
+  }
+  connections_[++last_connection_id_] = client;
+  const Status status = save_records();
+  if (status) return last_connection_id_;
+  connections_.erase(last_connection_id_);
+  if (!earlier.empty()) ++earlier_counts_[earlier.front()];
+  return forward_error(status);
+}
+
+Status ClientRegistry::remove_connection(uint64_t connection_id, bool may_reconnect) {
+  const ClientRecord client = connections_.extract(connection_id).mapped();
+  if (!may_reconnect) return save_records();
+  // The file stays as it is, because it does not distinguish open and interrupted connections.
+  std::erase_if(earlier_counts_, [](const auto& entry) { return !may_be_running(entry.first); });
+  ++earlier_counts_[client];
+  return {};
 }
 
 // The file needs no sync, because its processes do not outlive the page cache.
 Status ClientRegistry::save_records() const {
+  std::map<ClientRecord, size_t> connection_counts = earlier_counts_;
+  for (const auto& [connection_id, client] : connections_) ++connection_counts[client];
   std::string records;
-  for (const ClientRecord& client : earlier_records_) records += format_client_record(client);
-  for (const auto& [client, count] : connection_counts_) records += format_client_record(client);
+  for (const auto& [client, count] : connection_counts)
+    records += format_client_record(client, count);
   if (records.empty()) {
     if (std::remove(path_.c_str()) == 0 || errno == ENOENT) return {};
     return make_errno_error("remove", path_);

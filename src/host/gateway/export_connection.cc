@@ -50,6 +50,15 @@ bool is_socket_unused(const std::string& socket_path) {
 Result<ExportConnection> open_export_connection(const std::string& socket_path) {
   auto socket = connect_to_gateway(socket_path);
   if (!socket) return forward_error(socket);
+  ucred peer{};
+  socklen_t peer_size = sizeof(peer);
+  if (getsockopt(socket->get(), SOL_SOCKET, SO_PEERCRED, &peer, &peer_size) != 0 ||
+      peer.pid != getpid()) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "process {} has replaced the socket {} and may serve another volume; stop "
+                      "it, and restart this gateway",
+                      peer.pid, socket_path);
+  }
   set_receive_timeout(*socket, kHandshakeTimeoutSeconds);
   const ClientHandshake request;
   ServerHandshake reply;

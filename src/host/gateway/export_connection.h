@@ -18,7 +18,8 @@ Result<FileDescriptor> connect_to_gateway(const std::string& socket_path);
 // True if it is certain that no process listens on socket_path.
 bool is_socket_unused(const std::string& socket_path);
 
-// Runs the handshake for the only export of the gateway at socket_path. Blocks for up to 15 s.
+// Runs the handshake for the only export that this process serves at socket_path. Blocks for up to
+// 15 s.
 Result<ExportConnection> open_export_connection(const std::string& socket_path);
 
 }  // namespace pairstore

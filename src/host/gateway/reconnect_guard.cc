@@ -37,17 +37,32 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     server_->open_sessions();
   }
 
+  // The record precedes the reply, from which on the client takes the export for this volume.
+  Status admit_client(const Stream& stream, nbd::NegotiatedExport& negotiated) override {
+    const ClientRecord client = describe_client(stream, negotiated);
+    const std::vector<ClientRecord> earlier_records = registry_.list_earlier_records(client);
+    for (const ClientRecord& earlier : earlier_records) {
+      if (earlier.volume_name != client.volume_name) return refuse_other_volume(earlier, client);
+    }
+    for (const ClientRecord& earlier : earlier_records) {
+      if (restrict_outdated_client(earlier, client, negotiated)) return {};
+    }
+    const Result<uint64_t> connection_id = registry_.add_connection(client);
+    if (!connection_id) {
+      logger_.log_error("refusing a connection: {}", connection_id.error().message);
+      return forward_error(connection_id);
+    }
+    negotiated.connection_id = *connection_id;
+    return {};
+  }
+
   Task<Status> serve_connection(std::unique_ptr<Stream> stream,
                                 nbd::NegotiatedExport negotiated) override {
-    const ClientRecord client = describe_client(*stream, negotiated);
-    const bool is_current = !restrict_outdated_client(client, negotiated);
-    const Status registration = is_current ? registry_.add_connection(client) : Status();
-    if (!registration) co_return registration;
     const auto transmission = server_->serve_connection(std::move(stream), negotiated);
     const Status status = co_await transmission;
-    // A client that this gateway's exit has disconnected may reconnect to the next one.
-    const bool is_interrupted = !status && status.error().code == ErrorCode::kCancelled;
-    if (is_current && !is_interrupted) log_failure(registry_.remove_connection(client));
+    if (negotiated.connection_id != 0) {
+      log_failure(registry_.remove_connection(negotiated.connection_id, /*may_reconnect=*/!status));
+    }
     co_return status;
   }
 
@@ -62,28 +77,43 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     return {.boot_id = boot_id_,
             .process_id = process_id,
             .start_time = read_process_start_time(process_id),
-            .export_name = volumes_[negotiated.export_index].name,
+            .is_default_export = negotiated.is_default_export,
+            .volume_name = volumes_[negotiated.export_index].name,
             .volume_uuid = format_volume_uuid(negotiated.identity),
             .content_id = negotiated.identity.content_id(),
             .writer_change_count = negotiated.writer_change_count};
   }
 
+  [[nodiscard]] std::string describe_restart_step(const ClientRecord& client) const {
+    if (client.process_id != 0) return "restart that process";
+    return fmt::format("restart that process, delete {} and restart the gateway",
+                       registry_.get_path());
+  }
+
+  // As for a named export that is absent, the client keeps its requests and tries again.
+  Status refuse_other_volume(const ClientRecord& earlier, const ClientRecord& client) {
+    const Status status = make_error(
+        ErrorCode::kNotFound,
+        "the default export was volume '{0}' when process {1} was last connected, and is now "
+        "volume '{2}'; attach '{0}' on this socket again, or {3}",
+        earlier.volume_name, client.process_id, client.volume_name, describe_restart_step(client));
+    logger_.log_error("refusing a connection: {}", status.error().message);
+    return status;
+  }
+
   // Returns false if the client is not outdated.
-  bool restrict_outdated_client(const ClientRecord& client, nbd::NegotiatedExport& negotiated) {
-    const ClientRecord* earlier = registry_.find_earlier_record(client);
+  bool restrict_outdated_client(const ClientRecord& earlier, const ClientRecord& client,
+                                nbd::NegotiatedExport& negotiated) {
     const std::string_view change =
-        earlier ? describe_volume_change(*earlier, client, negotiated.is_read_only) : "";
+        describe_volume_change(earlier, client, negotiated.is_read_only);
     if (change.empty()) return false;
     const std::string message = fmt::format(
         "volume '{}' has been {} since process {} was last connected, so its cached data is "
-        "outdated; restart that process{}",
-        client.export_name, change, client.process_id,
-        client.process_id == 0
-            ? fmt::format(", delete {} and restart the gateway", registry_.get_path())
-            : "");
+        "outdated; {}",
+        client.volume_name, change, client.process_id, describe_restart_step(client));
     logger_.log_error("refusing requests: {}", message);
     negotiated.write_permission = make_error(ErrorCode::kReservationConflict, "{}", message);
-    if (earlier->volume_uuid != client.volume_uuid || earlier->content_id != client.content_id) {
+    if (earlier.volume_uuid != client.volume_uuid || earlier.content_id != client.content_id) {
       negotiated.read_permission = make_error(ErrorCode::kDataLoss, "{}", message);
     }
     return true;

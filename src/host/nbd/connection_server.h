@@ -12,6 +12,10 @@ class ConnectionServer {
   // Starts to open the session of each export and to take its writer claim. After a failure, the
   // requests that need them fail.
   virtual void open_sessions() = 0;
+  // The ExportCheck of each handshake. It may restrict the permissions in negotiated.
+  virtual Status admit_client(const Stream& /*stream*/, NegotiatedExport& /*negotiated*/) {
+    return {};
+  }
   // stream is paused. Ends as Transmission::serve_requests() does.
   virtual Task<Status> serve_connection(std::unique_ptr<Stream> stream,
                                         NegotiatedExport negotiated) = 0;

@@ -51,7 +51,11 @@ class ListeningServer final : public NbdServer {
   }
 
   Task<Status> negotiate_and_transmit(std::unique_ptr<Stream> stream) {
-    const auto negotiated = co_await nbd::negotiate_export(runtime_, *stream, exports_);
+    const auto handshake =
+        nbd::negotiate_export(runtime_, *stream, exports_,
+                              std::bind_front(&nbd::ConnectionServer::admit_client,
+                                              connection_server_.get(), std::cref(*stream)));
+    const auto negotiated = co_await handshake;
     if (!negotiated) co_return forward_error(negotiated);
     if (is_stopping_) co_return Status();
     const auto transmission = connection_server_->serve_connection(std::move(stream), *negotiated);

@@ -21,8 +21,12 @@ constexpr uint16_t kWritableExportFlags =
 
 class Negotiation final : private StreamHandler {
  public:
-  Negotiation(Clock& clock, Stream& stream, std::span<const NbdExport> exports)
-      : stream_(stream), exports_(exports), condition_(clock) {
+  Negotiation(Clock& clock, Stream& stream, std::span<const NbdExport> exports,
+              ExportCheck check_export)
+      : stream_(stream),
+        exports_(exports),
+        check_export_(std::move(check_export)),
+        condition_(clock) {
     stream.set_handler(*this);
   }
 
@@ -128,7 +132,7 @@ class Negotiation final : private StreamHandler {
 
   Task<> handle_export_name() {
     const bool is_selected = co_await select_export(view_as_text(input_));
-    if (!is_selected) co_return;
+    if (!is_selected || !confirm_export()) co_return;
     const Bytes padding((client_flags_ & kHandshakeNoZeroes) != 0 ? 0 : kExportNamePaddingSize);
     stream_.send(std::array{view_struct_bytes(get_export_info()), ByteSpan(padding)});
     is_complete_ = true;
@@ -141,7 +145,7 @@ class Negotiation final : private StreamHandler {
       co_return;
     }
     const bool is_selected = co_await select_export(*name);
-    if (!is_selected) co_return;
+    if (!is_selected || (option_ == Option::kGo && !confirm_export())) co_return;
     const BlockSizeInfo block_sizes{
         .minimum = kSectorSize, .preferred = kBlockSize, .maximum_payload = kMaxPayloadSize};
     send_info(InfoType::kExport, view_struct_bytes(get_export_info()));
@@ -190,6 +194,7 @@ class Negotiation final : private StreamHandler {
     const auto export_index = find_export(name);
     if (!export_index) co_return false;
     const NbdExport& volume = exports_[*export_index];
+    result_.is_default_export = name.empty();
     // kGo must repeat the size that kInfo has reported.
     if (result_.size_bytes != 0 && result_.export_index == export_index) co_return true;
     const auto info = co_await query_volume(volume);
@@ -203,6 +208,14 @@ class Negotiation final : private StreamHandler {
     result_.identity = info->identity();
     result_.writer_change_count = info->writer_change_count();
     co_return true;
+  }
+
+  // Returns false if the connection has closed, or if check_export_ refuses the selected export.
+  bool confirm_export() {
+    if (!status_) return false;
+    const Status status = check_export_(result_);
+    if (!status) refuse_option(OptionReplyType::kErrorUnknownExport, status.error().message);
+    return status.has_value();
   }
 
   static Task<Result<proto::VolumeInfo>> query_volume(const NbdExport& volume) {
@@ -252,6 +265,7 @@ class Negotiation final : private StreamHandler {
 
   Stream& stream_;
   std::span<const NbdExport> exports_;
+  ExportCheck check_export_;
   Condition condition_;
   Bytes input_;
   size_t expected_size_ = 0;
@@ -266,8 +280,9 @@ class Negotiation final : private StreamHandler {
 }  // namespace
 
 Task<Result<NegotiatedExport>> negotiate_export(Clock& clock, Stream& stream,
-                                                std::span<const NbdExport> exports) {
-  Negotiation negotiation(clock, stream, exports);
+                                                std::span<const NbdExport> exports,
+                                                ExportCheck check_export) {
+  Negotiation negotiation(clock, stream, exports, std::move(check_export));
   co_return co_await negotiation.run_handshake();
 }
 

@@ -8,6 +8,7 @@ namespace pairstore::nbd {
 
 struct NegotiatedExport {
   size_t export_index = 0;
+  bool is_default_export = false;  // The client has selected it by the empty name.
   uint64_t size_bytes = 0;
   bool is_read_only = false;
   bool has_structured_replies = false;
@@ -18,11 +19,16 @@ struct NegotiatedExport {
   // Errors for every write, and for every request, of a client that has outdated cached data.
   Status write_permission;
   Status read_permission;
+  uint64_t connection_id = 0;  // Set by ConnectionServer::admit_client() for its own use.
 };
+
+// Called before the reply that completes a handshake. An error refuses the export.
+using ExportCheck = std::function<Status(NegotiatedExport&)>;
 
 // Runs the fixed newstyle handshake. On success stream is paused and needs a new handler. After an
 // error, which is kCancelled if the client ended the handshake, the caller destroys stream.
 Task<Result<NegotiatedExport>> negotiate_export(Clock& clock, Stream& stream,
-                                                std::span<const NbdExport> exports);
+                                                std::span<const NbdExport> exports,
+                                                ExportCheck check_export);
 
 }  // namespace pairstore::nbd

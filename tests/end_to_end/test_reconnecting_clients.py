@@ -1,0 +1,106 @@
+"""An NBD client that reconnects to its socket never reaches another volume than it had."""
+
+import contextlib
+import os
+import signal
+import tempfile
+from pathlib import Path
+
+import nbd
+import pytest
+
+from end_to_end.test_writers import BLOCK_SIZE, ReconnectingClient, read_block, stop_under_client
+from harness.gateway import Gateway
+from harness.waiting import wait_until
+
+REFUSAL = "the default export was volume 'data'"
+
+
+@pytest.fixture
+def start_on_socket(cluster):
+    """Return a function that attaches volumes on one socket path."""
+    cluster.create_volume("data")
+    cluster.create_volume("other", controller="pair0-b")
+    with tempfile.TemporaryDirectory() as directory:
+        yield lambda *volumes: Gateway(cluster, volumes, socket_path=Path(directory) / "nbd.sock")
+
+
+def assert_default_export_is_refused(gateway):
+    with pytest.raises(nbd.Error, match="ENOENT"):
+        gateway.connect("")
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL], ids=["stop", "kill"])
+def test_qemu_on_the_default_export_waits_for_its_own_volume(cluster, start_on_socket, stop_signal):
+    with start_on_socket("data") as first, ReconnectingClient(first, "") as client:
+        stop_under_client(first, client, stop_signal)
+        with start_on_socket("other") as gateway:
+            wait_until(lambda: REFUSAL in gateway.log_path.read_text())
+            assert gateway.connect("").pread(BLOCK_SIZE, 0) == bytes(BLOCK_SIZE)
+        with start_on_socket("data"):
+            assert client.finish_write()
+    assert read_block(cluster) == b"x" * BLOCK_SIZE
+
+
+def test_qemu_finds_its_named_export_in_another_set_of_volumes(cluster, start_on_socket):
+    cluster.create_volume("archive")
+    with start_on_socket("data", "other") as first, ReconnectingClient(first, "data") as client:
+        stop_under_client(first, client, signal.SIGTERM)
+        with start_on_socket("data", "archive") as gateway:
+            assert client.finish_write()
+            assert gateway.connect("archive").pread(BLOCK_SIZE, 0) == bytes(BLOCK_SIZE)
+    assert read_block(cluster) == b"x" * BLOCK_SIZE
+
+
+def test_default_export_does_not_become_a_snapshot_or_a_named_export(cluster, start_on_socket):
+    cluster.run("snapshot", "create", "data@empty")
+    with start_on_socket("data") as gateway:
+        handles = [gateway.connect("")]
+    with start_on_socket("data@empty") as gateway:
+        assert_default_export_is_refused(gateway)
+    with start_on_socket("other") as gateway:
+        handles.append(gateway.connect("other"))
+    with start_on_socket("other") as gateway:
+        assert_default_export_is_refused(gateway)
+
+
+@pytest.mark.parametrize("reconnect_count", [1, 2])
+def test_each_connection_of_a_process_is_protected(start_on_socket, reconnect_count):
+    with start_on_socket("data") as gateway:
+        handles = [gateway.connect("") for _ in range(2)]
+    with start_on_socket("data") as gateway:
+        handles = [gateway.connect("") for _ in range(reconnect_count)]
+        for handle in handles:
+            handle.shutdown()
+    with start_on_socket("other") as gateway:
+        with pytest.raises(nbd.Error) if reconnect_count == 1 else contextlib.nullcontext():
+            gateway.connect("")
+
+
+def test_client_that_closed_with_an_unanswered_write_is_protected(cluster, start_on_socket):
+    with start_on_socket("data") as gateway:
+        cluster.run("volume", "limit", "data", "--iops", "1")
+        handle = gateway.connect("")
+        cookies = [handle.aio_pwrite(nbd.Buffer(BLOCK_SIZE), 0) for _ in range(20)]
+        while not handle.aio_command_completed(cookies[0]):
+            handle.poll(-1)
+        del handle
+        # This request is admitted once the closed connection has ended.
+        named_handle = gateway.connect("data")
+        named_handle.flush()
+    with start_on_socket("other") as gateway:
+        assert_default_export_is_refused(gateway)
+
+
+def test_client_file_of_version_1_protects_the_default_export(cluster, start_on_socket):
+    with start_on_socket("data") as gateway:
+        handle = gateway.connect("")
+    path = Path(f"{gateway.socket_path}.clients")
+    fields = path.read_text().splitlines()[1].split()
+    assert int(fields[1]) == os.getpid()
+    path.write_text(f"pairstore-clients 1\n{' '.join(fields[:7])}\n")
+    del handle
+    with start_on_socket("other") as gateway:
+        assert_default_export_is_refused(gateway)
+    with start_on_socket("data") as gateway:
+        gateway.connect("").pwrite(b"a" * BLOCK_SIZE, 0)
