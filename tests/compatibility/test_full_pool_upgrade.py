@@ -1,19 +1,16 @@
 """A pool that release 0.1.0 has filled beyond its capacity."""
 
-import dataclasses
-
 import nbd
 import pytest
 
 from harness.gateway import Gateway
-from harness.releases import build_release
+from harness.releases import ONLY_FIRST_RELEASE
 from harness.writer import MEBIBYTE
 
 
-def test_overfull_pool_accepts_overwrites_and_reservations(unstarted_cluster):
-    cluster = unstarted_cluster
-    released = dataclasses.replace(cluster, binary=build_release("0.1.0") / "pairstore")
-    released.start(pool_size="32M")
+@ONLY_FIRST_RELEASE
+def test_overfull_pool_accepts_overwrites_and_reservations(unstarted_cluster, unstarted_released):
+    cluster, released = unstarted_cluster, unstarted_released.start(pool_size="32M")
     volumes = [released.create_volume("db", "8M"), released.create_volume("imaging", "1G")]
     with Gateway(released, volumes) as gateway:
         gateway.connect("db").pwrite(b"a" * 8 * MEBIBYTE, 0)

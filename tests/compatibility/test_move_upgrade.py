@@ -1,11 +1,9 @@
-"""Moves that release 0.1.0 has begun, and moves in a cluster with both releases."""
-
-import dataclasses
+"""Moves that an earlier release has begun, and moves in a cluster with both releases."""
 
 import pytest
 
 from harness.gateway import Gateway
-from harness.releases import build_release
+from harness.releases import ONLY_FIRST_RELEASE
 from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
 
@@ -13,9 +11,8 @@ NODE_SUFFIXES = ("a-watchdog", "b-watchdog", "a", "b", "shelf0", "shelf1", "shel
 
 
 @pytest.fixture
-def released(unstarted_cluster):
-    cluster = dataclasses.replace(unstarted_cluster, binary=build_release("0.1.0") / "pairstore")
-    return cluster.start("--pairs", 2, settings={"checkpoint.interval": "1h"})
+def released(unstarted_released):
+    return unstarted_released.start("--pairs", 2, settings={"checkpoint.interval": "1h"})
 
 
 def upgrade_nodes(released, cluster, *nodes):
@@ -48,6 +45,7 @@ def test_move_in_progress_finishes_after_the_upgrade(unstarted_cluster, released
         assert gateway.connect("data@old").pread(len(snapshot_contents), 0) == snapshot_contents
 
 
+@ONLY_FIRST_RELEASE
 def test_moves_are_refused_until_both_pairs_and_the_manager_are_upgraded(unstarted_cluster,
                                                                          released):
     cluster = unstarted_cluster

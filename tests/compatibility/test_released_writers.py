@@ -1,4 +1,4 @@
-"""The clients and journals of release 0.1.0 under the writer rules of this release."""
+"""The clients and journals of earlier releases under the writer rules of this release."""
 
 import contextlib
 import dataclasses
@@ -7,14 +7,12 @@ import subprocess
 
 import pytest
 
-from compatibility.test_upgrade import PAIR_NODES, release_directory, released
 from end_to_end.test_writers import ReconnectingClient
-from harness.cluster import COMMAND_TIMEOUT_SECONDS
+from harness.cluster import COMMAND_TIMEOUT_SECONDS, PAIR_NODES
 from harness.controller_proxy import ControllerProxy
 from harness.gateway import Gateway
 from harness.hosts import register_host
-
-__all__ = ["release_directory", "released"]
+from harness.releases import ONLY_FIRST_RELEASE
 
 SECTOR_SIZE = 512
 
@@ -30,6 +28,7 @@ def upgrade_cluster(released, cluster):
     return cluster
 
 
+@ONLY_FIRST_RELEASE
 @pytest.mark.parametrize("is_crash", [False, True], ids=["clean-stop", "dirty-journals"])
 def test_replay_keeps_the_released_results(unstarted_cluster, released, is_crash):
     volumes = [released.create_volume(name) for name in ("restored", "deleted")]
@@ -67,6 +66,7 @@ def test_replay_keeps_the_released_results(unstarted_cluster, released, is_crash
     cluster.run("volume", "delete", "restored")
 
 
+@ONLY_FIRST_RELEASE
 @pytest.mark.parametrize("is_gateway_released", [False, True], ids=["new-gateway", "old-gateway"])
 def test_released_programs_write_beside_a_gateway_of_their_machine(
         unstarted_cluster, released, release_directory, is_gateway_released):

@@ -1,21 +1,20 @@
-"""Stores that release 0.1.0 has aged or damaged."""
+"""Stores that an earlier release has aged or damaged."""
 
-import dataclasses
 import random
 
 import pytest
 
 from harness.damaged_pool import BLOCK_SIZE, LOST_OFFSET, MIB, SECTOR_SIZE, SETTINGS, DamagedPool
 from harness.gateway import Gateway
-from harness.releases import build_release
+from harness.releases import ONLY_FIRST_RELEASE
 from harness.waiting import wait_until
 
 VOLUME_SIZE = 8 * MIB
 
 
 @pytest.fixture
-def released(unstarted_cluster):
-    return dataclasses.replace(unstarted_cluster, binary=build_release("0.1.0") / "pairstore")
+def released(unstarted_released):
+    return unstarted_released
 
 
 class AgedVolumes:
@@ -93,6 +92,7 @@ def test_aged_store_keeps_its_contents_and_used_space(unstarted_cluster, release
     cluster.run("check")
 
 
+@ONLY_FIRST_RELEASE
 def test_block_that_the_release_discarded_is_listed(unstarted_cluster, released):
     released.start(settings=SETTINGS)
     with Gateway(released, [released.create_volume("records")]) as gateway:

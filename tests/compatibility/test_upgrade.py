@@ -1,49 +1,20 @@
-"""The real programs of release 0.1.0 beside this release's."""
+"""The real programs of each earlier release beside this release's."""
 
-import contextlib
 import dataclasses
 import random
 import subprocess
 
+import nbd
 import pytest
 
-from harness.cluster import COMMAND_TIMEOUT_SECONDS, CONTROLLERS, SHELVES, WATCHDOGS
+from harness.cluster import COMMAND_TIMEOUT_SECONDS, CONTROLLERS, PAIR_NODES, SHELVES
 from harness.gateway import Gateway
 from harness.hosts import register_host
-from harness.releases import build_release
-from harness.writer import VerifyingWriter
+from harness.releases import (FIRST_RELEASE, ONLY_FIRST_RELEASE, ONLY_PREVIOUS_RELEASE,
+                              PREVIOUS_RELEASE, RELEASES, make_release_view)
 
 MAX_PAUSE_SECONDS = 15
-PAIR_NODES = (*WATCHDOGS, *CONTROLLERS, *SHELVES)
 ARCHIVE_CONTENTS = random.Random(1).randbytes(4 * 2**20)
-
-
-@pytest.fixture(scope="module")
-def release_directory():
-    return build_release("0.1.0")
-
-
-@pytest.fixture
-def released(unstarted_cluster, release_directory):
-    """The test's cluster, as the commands of 0.1.0 see it. 0.1.0 has started it."""
-    cluster = dataclasses.replace(unstarted_cluster, binary=release_directory / "pairstore")
-    return cluster.start(settings={"giveback.automatic": False, "checkpoint.interval": "1h"})
-
-
-@pytest.fixture
-def start_writer():
-    """A function that starts verified load on a volume, through a gateway of the given view."""
-    with contextlib.ExitStack() as stack:
-
-        def start(view, volume):
-            gateway = stack.enter_context(Gateway(view, [volume]))
-            writer = VerifyingWriter(gateway.connect(volume), seed=volume)
-            writer.start_load()
-            stack.callback(writer.stop_load)
-            writer.wait_for_progress()
-            return writer
-
-        yield start
 
 
 def list_nvme_identities(cluster, volumes):
@@ -91,6 +62,7 @@ def test_loaded_pair_upgrades_under_its_gateways(unstarted_cluster, released, st
             assert gateway.connect(name).pread(len(ARCHIVE_CONTENTS), 0) == ARCHIVE_CONTENTS
 
 
+@ONLY_FIRST_RELEASE
 def test_mixed_pair_never_mirrors_and_loses_nothing(unstarted_cluster, released, start_writer):
     cluster = unstarted_cluster
     writers = [start_writer(released, released.create_volume(f"{name}-data", controller=name))
@@ -113,16 +85,20 @@ def test_mixed_pair_never_mirrors_and_loses_nothing(unstarted_cluster, released,
     fail_over_and_verify(cluster, writers)
 
 
+@ONLY_FIRST_RELEASE
 def test_rolling_restart_refuses_a_released_pair(unstarted_cluster, released):
     result = unstarted_cluster.run("rolling-restart", expected_status=1)
     assert "restart all nodes of its pair together" in result.stderr
     released.wait_for_pools(mirror_state="in_sync", epoch=1)
 
 
-def test_released_hosts_use_a_new_cluster(cluster, release_directory, start_writer):
+# Release 0.1.0 does not know the keys of a new cluster file.
+@pytest.mark.parametrize("release, kind", [*((release, "registered") for release in RELEASES),
+                                           (PREVIOUS_RELEASE, "cluster-file")])
+def test_released_hosts_use_a_new_cluster(cluster, release, release_directory, start_writer, kind):
     volumes = [cluster.create_volume(name) for name in ("records", "log")]
-    host = dataclasses.replace(register_host(cluster, "db1", *volumes),
-                               binary=release_directory / "pairstore")
+    host = make_release_view(
+        register_host(cluster, "db1", *volumes) if kind == "registered" else cluster, release)
     example = subprocess.run([release_directory / "append_records", host.config_path, "log"],
                              input="first\nsecond\n", capture_output=True, text=True,
                              timeout=COMMAND_TIMEOUT_SECONDS)
@@ -144,6 +120,7 @@ def test_release_refuses_an_upgraded_pool(unstarted_cluster, released, start_wri
     writer = start_writer(released, released.create_volume("records"))
     released.stop()
     cluster.run_dev("up")
+    cluster.wait_for_pools(mirror_state="in_sync")  # The resync raises the feature level.
     writer.wait_for_progress()
     writer.stop_load()
     cluster.stop()
@@ -154,9 +131,13 @@ def test_release_refuses_an_upgraded_pool(unstarted_cluster, released, start_wri
     writer.verify_contents()
 
 
-def test_upgraded_pair_survives_the_loss_of_both_journals(unstarted_cluster, released,
-                                                          start_writer):
+def test_upgraded_pair_survives_the_loss_of_both_journals(unstarted_cluster, unstarted_released,
+                                                          release, start_writer):
+    # The cluster file of 0.1.0 lacks journal.sync, so the upgrade turns it on.
+    settings = {} if release == FIRST_RELEASE else {"journal.sync": True}
     cluster = unstarted_cluster
+    released = unstarted_released.start(
+        settings={"giveback.automatic": False, "checkpoint.interval": "1h", **settings})
     volumes = [released.create_volume(f"{name}-data", controller=name) for name in CONTROLLERS]
     released.run_dev("throttle", *SHELVES, "--rate", "4K")  # No checkpoint ends the dirty journals.
     writers = [start_writer(released, volume) for volume in volumes]
@@ -172,5 +153,38 @@ def test_upgraded_pair_survives_the_loss_of_both_journals(unstarted_cluster, rel
         (cluster.directory / controller / "journal").unlink()
     cluster.run_dev("throttle", *SHELVES, "--rate", "0")
     cluster.run_dev("start", "pair0-b", *SHELVES[1:])
+    cluster.wait_for_pools(state="online")
     for writer in writers:
         writer.verify_contents()
+
+
+@ONLY_PREVIOUS_RELEASE
+@pytest.mark.parametrize("is_crash", [False, True], ids=["clean-stop", "dirty-journals"])
+def test_claims_and_fences_still_exclude_writers(unstarted_cluster, released, is_crash):
+    cluster = unstarted_cluster
+    volumes = [released.create_volume(name) for name in ("taken", "local")]
+    fenced_host, holder, other_host = (
+        register_host(released, name, *volumes) for name in ("db1", "db2", "db3"))
+    with (Gateway(fenced_host, ["taken"]) as fenced_gateway,
+          Gateway(released, ["local"]) as local_gateway):
+        fenced_handle = fenced_gateway.connect("taken")
+        fenced_handle.pwrite(b"a" * 512, 0)
+        with Gateway(holder, ["taken"], "--force") as holder_gateway:
+            if is_crash:
+                released.run_dev("kill", *PAIR_NODES)
+            released.stop()
+            cluster.run_dev("up")
+            cluster.wait_for_pools(mirror_state="in_sync")
+
+            for volume, gateway in zip(volumes, (holder_gateway, local_gateway)):
+                with pytest.raises(AssertionError, match=f"'{volume}' is attached for writing"):
+                    Gateway(dataclasses.replace(other_host, binary=cluster.binary), [volume])
+                gateway.connect(volume).pwrite(b"b" * 512, 0)
+        with pytest.raises(nbd.Error):
+            fenced_handle.pwrite(b"c" * 512, 0)
+    upgraded_host = dataclasses.replace(fenced_host, binary=cluster.binary)
+    with pytest.raises(AssertionError, match="volume unfence"):
+        Gateway(upgraded_host, ["taken"])
+    cluster.run("volume", "unfence", "taken", "db1")
+    with Gateway(upgraded_host, ["taken"]) as gateway:
+        assert gateway.connect("taken").pread(512, 0) == b"b" * 512

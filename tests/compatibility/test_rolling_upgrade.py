@@ -1,0 +1,103 @@
+"""A pair upgrades from the previous release under verified load, one node at a time."""
+
+import dataclasses
+import os
+import shutil
+
+import pytest
+
+from compatibility.test_upgrade import fail_over_and_verify
+from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS
+from harness.gateway import Gateway
+from harness.hosts import register_host
+from harness.redundancy import wait_for_redundancy
+from harness.releases import ONLY_PREVIOUS_RELEASE
+
+pytestmark = ONLY_PREVIOUS_RELEASE
+
+# `dev up` turns journal.sync off, but a deployed cluster has it.
+DEPLOYED_SETTINGS = {"journal.sync": True, "giveback.automatic": False}
+
+
+def install_program(source, path):
+    path.parent.mkdir(exist_ok=True)
+    path.unlink(missing_ok=True)
+    shutil.copy(source, path)
+
+
+def start_writers(start_writer, view):
+    """Write one volume of each pool, with the cluster file and with a host file."""
+    volumes = [view.create_volume(f"{name}-data", controller=name) for name in CONTROLLERS]
+    return [start_writer(view, volumes[0]),
+            start_writer(register_host(view, "db1", volumes[1]), volumes[1])]
+
+
+def wait_for_progress(cluster, writers):
+    wait_for_redundancy(cluster)
+    for writer in writers:
+        writer.wait_for_progress()
+
+
+def restart_nodes(cluster, nodes, writers):
+    for node in nodes:
+        cluster.run_dev("kill", node)
+        cluster.run_dev("start", node)
+        wait_for_progress(cluster, writers)
+
+
+@pytest.mark.parametrize("are_controllers_first", [True, False],
+                         ids=["controllers-first", "controllers-last"])
+def test_rolling_restart_upgrades_a_loaded_pair(unstarted_cluster, unstarted_released, start_writer,
+                                                are_controllers_first):
+    cluster = dataclasses.replace(unstarted_cluster,
+                                  binary=unstarted_cluster.directory / "bin" / "pairstore")
+    install_program(unstarted_released.binary, cluster.binary)
+    cluster.start(settings=DEPLOYED_SETTINGS)
+    writers = start_writers(start_writer, unstarted_released)
+    other_nodes = ["manager", *WATCHDOGS, *SHELVES]
+
+    install_program(unstarted_cluster.binary, cluster.binary)
+    if not are_controllers_first:
+        restart_nodes(cluster, other_nodes, writers)
+    cluster.run("rolling-restart")
+    wait_for_progress(cluster, writers)
+    if are_controllers_first:
+        restart_nodes(cluster, other_nodes, writers)
+
+    for node in (*CONTROLLERS, *other_nodes):
+        assert os.path.samefile(f"/proc/{cluster.get_process_id(node)}/exe", cluster.binary), node
+    assert all(pool["current_owner"] == pool["home_owner"] for pool in cluster.get_pools())
+    writers.append(start_writer(cluster, cluster.create_volume("new")))
+    fail_over_and_verify(cluster, writers)
+
+
+def test_half_upgraded_pair_survives_the_crash_of_either_controller(
+        unstarted_cluster, unstarted_released, start_writer):
+    cluster, released = unstarted_cluster, unstarted_released.start(settings=DEPLOYED_SETTINGS)
+    writers = start_writers(start_writer, released)
+    views = {"pair0-a": cluster, "pair0-b": released}
+    cluster.run_dev("kill", "pair0-a-watchdog", "pair0-a", "manager")
+    cluster.run_dev("start", "pair0-a", "pair0-a-watchdog", "manager")
+    wait_for_progress(cluster, writers)
+
+    for index, (crashed, survivor) in enumerate([CONTROLLERS[::-1], CONTROLLERS]):
+        # The survivor mirrors, and then replays, commands that the other release has journaled.
+        cluster.run("takeover", survivor)
+        volume = cluster.create_volume(f"mixed{index}")
+        host = register_host(cluster, f"host{index}", volume)
+        with Gateway(host, [volume]) as gateway:
+            gateway.connect(volume).pwrite(b"a" * 4096, 0)
+        cluster.run("snapshot", "create", f"{volume}@s")
+        cluster.run("volume", "reserve", volume)
+        writers.append(start_writer(cluster, cluster.create_volume(f"loaded{index}")))
+        wait_for_progress(cluster, writers)
+
+        cluster.run_dev("kill", crashed)
+        cluster.wait_for_pools(state="online", current_owner=survivor)
+        with Gateway(cluster, [f"{volume}@s"]) as gateway:
+            assert gateway.connect(f"{volume}@s").pread(4096, 0) == b"a" * 4096
+        assert cluster.run_json("volume", "show", volume)["reserved"]
+        views[crashed].run_dev("start", crashed)
+        wait_for_progress(cluster, writers)
+    for writer in writers:
+        writer.verify_contents()
