@@ -39,7 +39,7 @@ class Deployment:
     has_sync_and_tls: bool = True
     has_production_map_cache: bool = False
     cpu_count: Optional[int] = None  # For the servers and the load generator together.
-    has_nvme_host: bool = False  # It becomes the only writer of the volumes.
+    has_nvme_hosts: bool = False  # Each becomes the only writer of a volume.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -128,6 +128,17 @@ def age_volumes(pair: AgedPair) -> None:
         load.stop()
 
 
+def get_host_nqn(volume: str) -> str:
+    return f"nqn.2027-01.bench:{volume}"
+
+
+def register_nvme_hosts(pair: AgedPair) -> None:
+    for volume in pair.volumes:
+        pair.cluster.run("host", "create", f"{volume}-host", "--nqn", get_host_nqn(volume),
+                         "--allow-nqn-alone", "--output", pair.cluster.directory / f"{volume}.toml")
+        pair.cluster.run("volume", "map", volume, f"{volume}-host")
+
+
 @contextlib.contextmanager
 def start_aged_pair(binary: Path, deployment: Deployment,
                     options: PairOptions) -> Iterator[AgedPair]:
@@ -155,4 +166,6 @@ def start_aged_pair(binary: Path, deployment: Deployment,
                         volumes, volume_size)
         age_volumes(pair)
         pair.check_fill()
+        if deployment.has_nvme_hosts:
+            register_nvme_hosts(pair)
         yield pair

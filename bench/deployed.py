@@ -25,11 +25,13 @@ from aged_pair import (  # noqa: E402
     KEPT_DATA_OPTIONS, AgedPair, AgedTestbed, Deployment, PairOptions, start_aged_pair)
 from command_line import (  # noqa: E402
     add_trial_options, check_paths, exit_on_failure, parse_positive_integer, select_scenarios)
+from disk_reference import measure_half_peak_beside_fio  # noqa: E402
 from harness.bench_process import format_flags  # noqa: E402
 from harness.cluster import BUILD_DIRECTORY  # noqa: E402
+from host_scenarios import measure_nbd_hosts, measure_nvme_hosts, measure_postgres  # noqa: E402
 from reporting import (  # noqa: E402
     Results, describe_environment, describe_storage, format_value, print_json, print_table)
-from speed_scenarios import PEAK_LOAD, measure_idle  # noqa: E402
+from speed_scenarios import measure_idle  # noqa: E402
 from testbed import Figures, make_survivor_scenario, prepare_trial  # noqa: E402
 
 
@@ -41,6 +43,7 @@ class Row:
 
 
 FOUR_POOLS = Deployment(pools_per_controller=4)
+DISK = Deployment(is_on_disk=True)
 PLAIN = Deployment(has_sync_and_tls=False)
 SMALL_MAP_CACHE = Deployment(has_production_map_cache=True)
 measure_survivor_peak = make_survivor_scenario(native.measure_peak)
@@ -55,8 +58,16 @@ ROWS = {
     "capacity": Row(measure_survivor_capacity, summary_figure_count=2),
     "kill": Row(native.measure_kills, summary_figure_count=2),
     "kill-imaging": Row(native.measure_kills_beside_imaging, summary_figure_count=2),
+    "disk": Row(measure_half_peak_beside_fio, DISK, 4),
+    "disk-survivor": Row(make_survivor_scenario(measure_half_peak_beside_fio), DISK, 4),
     "plain-peak": Row(native.measure_peak, PLAIN),
     "plain-survivor": Row(measure_survivor_peak, PLAIN),
+    "nbd": Row(measure_nbd_hosts),
+    "nvme": Row(measure_nvme_hosts, Deployment(has_nvme_hosts=True)),
+    "postgres": Row(measure_postgres),
+    "nbd-disk": Row(measure_nbd_hosts, DISK),
+    "nvme-disk": Row(measure_nvme_hosts, Deployment(is_on_disk=True, has_nvme_hosts=True)),
+    "postgres-disk": Row(measure_postgres, DISK),
     "depth-1": Row(native.measure_depth_one, summary_figure_count=2),
     "idle": Row(measure_idle, summary_figure_count=1),
     "capacity-4-cpus": Row(native.measure_capacity, Deployment(cpu_count=4), 2),
@@ -122,7 +133,7 @@ def hold_pairs(arguments: argparse.Namespace) -> None:
     with contextlib.ExitStack() as cleanup, contextlib.suppress(KeyboardInterrupt):
         for pair in start_pairs(ROWS[arguments.rows[0]].deployment, arguments, cleanup):
             cluster = pair.cluster
-            for name, load in (("peak", PEAK_LOAD), ("capacity", native.CAPACITY_LOAD)):
+            for name, load in (("peak", native.PEAK_LOAD), ("capacity", native.CAPACITY_LOAD)):
                 flags = format_flags(
                     {**KEPT_DATA_OPTIONS, **load, "duration": f"{arguments.duration}s"})
                 print(f"# {name}", shlex.join(

@@ -10,9 +10,13 @@ from harness.bench_process import BenchProcess
 from harness.cluster import CONTROLLERS, JsonObject
 from harness.redundancy import wait_for_redundancy
 from pause_scenarios import give_back
-from speed_scenarios import IMAGING_LOAD, PEAK_LOAD, PEAK_WRITES_PER_SECOND
+from speed_scenarios import IMAGING_LOAD
 from testbed import Figures, kill_home_owner
 
+PEAK_WRITES_PER_SECOND = 60_000  # Of a pair, beside as many reads.
+PEAK_LOAD: dict[str, object] = {
+    "rate": 2 * PEAK_WRITES_PER_SECOND, "read_fraction": 0.5, "block_size": BLOCK_SIZE, "hosts": 64,
+    "skewed": True, "burst_factor": 2}
 CAPACITY_LOAD: dict[str, object] = {
     "read_fraction": 0.5, "block_size": BLOCK_SIZE, "hosts": 64, "queue_depth": 32, "skewed": True}
 # The burst is the first tenth of each second of the load.
@@ -36,12 +40,8 @@ def get_latency_figures(report: JsonObject) -> Figures:
     } | get_cpu_figures(report)
 
 
-def make_peak_load(peak_fraction: float = 1) -> dict[str, object]:
-    return {**PEAK_LOAD, "rate": 2 * PEAK_WRITES_PER_SECOND * peak_fraction}
-
-
-def measure_peak(testbed: AgedTestbed, peak_fraction: float = 1) -> Figures:
-    return get_latency_figures(testbed.measure_load(**make_peak_load(peak_fraction)))
+def measure_peak(testbed: AgedTestbed) -> Figures:
+    return get_latency_figures(testbed.measure_load(**PEAK_LOAD))
 
 
 def measure_peak_through_kill(testbed: AgedTestbed) -> Figures:
@@ -49,7 +49,7 @@ def measure_peak_through_kill(testbed: AgedTestbed) -> Figures:
     load = testbed.start_load(**PEAK_LOAD)
     time.sleep(1)
     kill_home_owner(testbed)
-    return get_latency_figures(testbed.finish_load(load))
+    return get_latency_figures(testbed.measure_cores(load) | load.stop())
 
 
 def measure_capacity(testbed: AgedTestbed) -> Figures:

@@ -4,13 +4,17 @@
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/../scripts/common.sh"
 
-ALL_STEPS=(pauses large_map timeline speeds imaging four_pools unencrypted sustained ceph baseline)
+ALL_STEPS=(deployed pauses large_map timeline speeds imaging four_pools unencrypted sustained ceph baseline)
 BASELINE_COMMIT=2cdbc61 # See journal/0003-baseline.md.
 RESULT_DIRECTORY=build/results
 PAUSE_OPTIONS=(--trials "${PAUSE_TRIALS:-20}" --duration 1)
 SPEED_TRIALS=${SPEED_TRIALS:-3}
 SPEED_SECONDS=${SPEED_SECONDS:-6}
 SPEED_OPTIONS=(--trials "$SPEED_TRIALS" --duration "$SPEED_SECONDS")
+
+measure_deployed() {
+  bench/deployed.py --trials "$SPEED_TRIALS" --duration $((10 * SPEED_SECONDS))
+}
 
 measure_pauses() {
   bench/run.py pauses "${PAUSE_OPTIONS[@]}"
@@ -27,8 +31,8 @@ measure_timeline() {
 }
 
 measure_speeds() {
-  bench/run.py idle saturation depth-1 nbd nbd-one-volume sequential steady-peak peak \
-    survivor-saturation survivor-4k survivor-steady-peak survivor-peak "${SPEED_OPTIONS[@]}"
+  bench/run.py idle saturation depth-1 nbd nbd-one-volume sequential \
+    survivor-saturation survivor-4k "${SPEED_OPTIONS[@]}"
 }
 
 measure_imaging() {
@@ -37,7 +41,7 @@ measure_imaging() {
 
 # Each pool gets the default pool's journal size, and the total size of the volumes is unchanged.
 measure_four_pools() {
-  bench/run.py saturation steady-peak peak "${SPEED_OPTIONS[@]}" --volume-size 64M \
+  bench/run.py saturation "${SPEED_OPTIONS[@]}" --volume-size 64M \
     --up-options='--pools-per-controller 4 --journal-size 2G'
 }
 

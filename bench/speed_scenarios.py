@@ -1,6 +1,5 @@
 """Latency and throughput, each beside its reference where there is one."""
 
-import functools
 import json
 import statistics
 import subprocess
@@ -15,10 +14,6 @@ from pause_scenarios import PAUSE_LOAD
 from testbed import Figures, Scenario, Testbed, make_survivor_scenario
 
 SATURATION_LOAD = {"hosts": 16, "queue_depth": 32}
-PEAK_WRITES_PER_SECOND = 60_000  # Of a pair, beside as many reads.
-PEAK_LOAD: dict[str, object] = {
-    "rate": 2 * PEAK_WRITES_PER_SECOND, "read_fraction": 0.5, "block_size": "8K", "hosts": 64,
-    "skewed": True, "burst_factor": 2}
 DATABASE_LOAD = {"rate": 10_000, "read_fraction": 0.5, "block_size": "8K", "skewed": True}
 IMAGING_LOAD = {"block_size": "1M", "sequential": True, "hosts": 4, "queue_depth": 8}
 NBD_JOB_COUNT = 4
@@ -83,8 +78,8 @@ def measure_depth_one(testbed: Testbed) -> Figures:
     }
 
 
-def measure_peak(testbed: Testbed, **load_options: object) -> Figures:
-    report = testbed.measure_load(**(PEAK_LOAD | {"volumes_per_pool": 4} | load_options))
+def measure_pause_load(testbed: Testbed) -> Figures:
+    report = testbed.measure_load(**PAUSE_LOAD)
     return {
         "writes/s": report["write"]["per_second"],
         "write p50 (us)": report["write"]["p50_us"],
@@ -92,9 +87,6 @@ def measure_peak(testbed: Testbed, **load_options: object) -> Figures:
         "read p99 (us)": report["read"]["p99_us"],
         "server CPU (cores)": report["server_cores"],
     }
-
-
-measure_steady_peak = functools.partial(measure_peak, burst_factor=1)
 
 
 def start_nbd_servers(testbed: Testbed, controllers: Sequence[str]) -> tuple[list[str], str]:
@@ -176,12 +168,7 @@ SPEED_SCENARIOS: dict[str, Scenario] = {
     "nbd": measure_nbd,
     "nbd-one-volume": lambda testbed: measure_nbd(testbed, CONTROLLERS[:1]),
     "nbdcopy": measure_nbdcopy,
-    "peak": measure_peak,
-    "steady-peak": measure_steady_peak,
-    "survivor-peak": make_survivor_scenario(measure_peak),
-    "survivor-steady-peak": make_survivor_scenario(measure_steady_peak),
-    "survivor-4k": make_survivor_scenario(
-        functools.partial(measure_steady_peak, **PAUSE_LOAD, block_size="4K", volumes_per_pool=1)),
+    "survivor-4k": make_survivor_scenario(measure_pause_load),
     "survivor-saturation": make_survivor_scenario(measure_saturation),
     "database-beside-imaging": measure_database_beside_imaging,
     "disk": measure_disk,

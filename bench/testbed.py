@@ -35,25 +35,29 @@ class Testbed:
     def create_trial_volume(self, name: str, size: str, controller: str) -> str:
         """Create a volume that is deleted after the trial."""
         self.cluster.create_volume(name, size, controller)
-        self.cleanup.callback(self.cluster.run, "volume", "delete", name)
+        # A build without --purge frees the space at once.
+        can_purge = "--purge" in self.cluster.run("volume", "delete", "--help").stdout
+        self.cleanup.callback(self.cluster.run, "volume", "delete", name,
+                              *(["--purge"] if can_purge else []))
         return name
 
     def start_server_cpu_meter(self) -> Callable[[], float]:
         return start_cpu_meter([self.cluster.get_process_id(node) for node in self.running_nodes])
 
-    def finish_load(self, load: BenchProcess) -> JsonObject:
-        """Stop load after the trial's duration. Return its report, with the cores in use added."""
+    def measure_cores(self, load: BenchProcess) -> JsonObject:
+        """Wait for the trial's duration, and return the cores in use meanwhile."""
         meters = {node: start_cpu_meter([self.cluster.get_process_id(node)])
                   for node in sorted(self.running_nodes - set(WATCHDOGS))}
         meters["generator"] = start_cpu_meter([load.process.pid])
         get_server_cores = self.start_server_cpu_meter()
         time.sleep(self.duration_seconds)
-        cores = {"server_cores": get_server_cores(),
-                 "process_cores": {name: get_cores() for name, get_cores in meters.items()}}
-        return load.stop() | cores
+        return {"server_cores": get_server_cores(),
+                "process_cores": {name: get_cores() for name, get_cores in meters.items()}}
 
     def measure_load(self, *volumes: str, **options: object) -> JsonObject:
-        return self.finish_load(self.start_load(*volumes, **options))
+        """Run a load for the trial's duration. Return its report, with the cores in use added."""
+        load = self.start_load(*volumes, **options)
+        return self.measure_cores(load) | load.stop()
 
 
 Scenario = Callable[[Testbed], Figures]

@@ -61,7 +61,7 @@ class Postgres:
 
     @contextlib.contextmanager
     def run_pgbench(self) -> Iterator[subprocess.Popen[str]]:
-        command = [*self._prefix, PROGRAM_DIRECTORY / "pgbench", "--client=8", "--time=86400"]
+        command = [*self._prefix, f"{PROGRAM_DIRECTORY}/pgbench", "--client=8", "--time=86400"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as pgbench:
             try:
                 yield pgbench
@@ -100,7 +100,7 @@ class Postgres:
 
     @contextlib.contextmanager
     def _run_server(self, stop_signal: int) -> Iterator[None]:
-        command = [*self._prefix, PROGRAM_DIRECTORY / "postgres", "-k", self._run_directory]
+        command = [*self._prefix, f"{PROGRAM_DIRECTORY}/postgres", "-k", str(self._run_directory)]
         with (self._run_directory / "log").open("w") as log_file:
             server = subprocess.Popen([*command, *SERVER_OPTIONS], stderr=log_file)
         try:

@@ -32,6 +32,7 @@ class Queue:
     def __init__(self, address: str) -> None:
         host, port = address.split(":")
         self.socket = socket.create_connection((host, int(port)), DEFAULT_TIMEOUT_SECONDS)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._last_command_id = 0
         self._data: dict[int, bytes] = {}
         self.responses: dict[int, Response] = {}  # By command ID.
@@ -41,7 +42,7 @@ class Queue:
     def submit_command(self, opcode: int, namespace_id: int = 0, dwords: tuple[int, ...] = (),
                        data: bytes = b"", read_size: int = 0, flags: int = 0) -> int:
         """dwords starts at dword 10. Return the command ID."""
-        self._last_command_id += 1
+        self._last_command_id = self._last_command_id % 0xFFFE + 1
         command = struct.pack(
             "<BBHI16xQI3xB6I", opcode, 0x40 | flags, self._last_command_id, namespace_id, 0,
             len(data) or read_size, 0x01 if data else 0x5A, *dwords, *[0] * (6 - len(dwords)))
@@ -83,27 +84,27 @@ class NvmePath:
         self._admin = Queue(address)
         controller_id = self._connect_queue(self._admin, 0, 0xFFFF)
         self._set_configuration(1)
-        self._io = Queue(address)
-        self._connect_queue(self._io, 1, controller_id)
+        self.io_queue = Queue(address)
+        self._connect_queue(self.io_queue, 1, controller_id)
         self._execute_admin_command(SET_FEATURES, dwords=(0x0B, 0x900))
         self._event_command_id = self._admin.submit_command(EVENT_REQUEST)
 
     def submit_block_command(self, opcode: int, namespace_id: int, data: bytes = b"",
                              flags: int = 0) -> int:
         """Address the first sector. Return the command ID."""
-        return self._io.submit_command(opcode, namespace_id, data=data, flags=flags,
-                                       read_size=SECTOR_SIZE if opcode == READ else 0)
+        return self.io_queue.submit_command(opcode, namespace_id, data=data, flags=flags,
+                                            read_size=SECTOR_SIZE if opcode == READ else 0)
 
     def wait_for_response(self, command_id: int) -> Response:
         """Acknowledge asynchronous events meanwhile, without which the target holds I/O."""
-        while command_id not in self._io.responses:
+        while command_id not in self.io_queue.responses:
             if self._admin.responses.pop(self._event_command_id, None):
                 self._event_command_id = self._admin.submit_command(EVENT_REQUEST)
-            queues = {queue.socket: queue for queue in (self._admin, self._io)}
+            queues = {queue.socket: queue for queue in (self._admin, self.io_queue)}
             readable_sockets = select.select(list(queues), [], [], DEFAULT_TIMEOUT_SECONDS)[0]
             assert readable_sockets, f"command {command_id} got no response"
             queues[readable_sockets[0]].receive_pdu()
-        return self._io.responses.pop(command_id)
+        return self.io_queue.responses.pop(command_id)
 
     def write_sector(self, namespace_id: int, value: bytes) -> int:
         """Fill the first sector with the byte value, and return the status."""
@@ -119,12 +120,12 @@ class NvmePath:
 
     def disconnect(self) -> None:
         """Shut the controller down in order, as `nvme disconnect` does."""
-        self._io.socket.close()
+        self.io_queue.socket.close()
         self._set_configuration(1 | 1 << 14)
         self.drop_connections()
 
     def drop_connections(self) -> None:
-        self._io.socket.close()
+        self.io_queue.socket.close()
         self._admin.socket.close()
 
     def _connect_queue(self, queue: Queue, queue_id: int, controller_id: int) -> int:
@@ -146,6 +147,16 @@ class NvmePath:
             self._admin.submit_command(opcode, namespace_id, dwords, read_size=read_size))
 
 
+def wait_for_path(address: str, subsystem_nqn: str, host_nqn: str) -> NvmePath:
+    def try_connect() -> Optional[NvmePath]:
+        try:
+            return NvmePath(address, subsystem_nqn, host_nqn)
+        except ConnectionError:
+            return None
+
+    return wait_until(try_connect, f"{address} accepts a path")
+
+
 class NvmeInitiator:
     """A registered host whose NQN alone is accepted. It uses the home pool of pair0-a."""
 
@@ -160,14 +171,7 @@ class NvmeInitiator:
     def connect_path(self, controller: str) -> NvmePath:
         """Retry until the controller accepts the path."""
         address = self._subsystem["addresses"][CONTROLLERS.index(controller)]
-
-        def try_connect() -> Optional[NvmePath]:
-            try:
-                return NvmePath(address, self._subsystem["nqn"], self.nqn)
-            except ConnectionError:
-                return None
-
-        return wait_until(try_connect, f"{controller} accepts a path")
+        return wait_for_path(address, self._subsystem["nqn"], self.nqn)
 
 
 def get_namespace_id(cluster: Cluster, volume: str) -> int:
