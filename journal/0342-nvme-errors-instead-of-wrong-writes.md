@@ -24,7 +24,7 @@ while a pool is offline.
 
 Mappings of 0.1.0 that already have the combination get the option at the upgrade. The alternative was
 write errors in a running cluster file system, which its operator could not have prevented: 0.1.0 has
-no way to set the option beforehand.
+no way to set the option beforehand. [0560](0560-upgrade-decisions.md) reverses this.
 
 ## Stored names
 
