@@ -65,6 +65,15 @@ Result<proto::HostRecord> HostRegistry::update_host(const std::string& name, con
                     name, status.error().message);
 }
 
+Status HostRegistry::restore_hosts(const std::vector<PoolLocator>& pools, Duration timeout) {
+  const auto replicas = pools_.query_pools(pools, kHostRecordSelector, timeout);
+  for (const Result<proto::QueryResult>& replica : replicas) {
+    if (!replica) return forward_error(replica);
+  }
+  const Result<HostRecords> hosts = merge_replicas(replicas);
+  return hosts ? Status() : forward_error(hosts);
+}
+
 Status HostRegistry::synchronize_pools(Duration timeout) {
   const Result<StoredValue> state = store_.read_key(kStateKey);
   const Result<Membership> membership = state ? catalog_.read_membership() : forward_error(state);
@@ -102,6 +111,7 @@ Result<std::optional<proto::HostRecord>> HostRegistry::attempt_update(const std:
   const Status count_status = check_host_count(*hosts, name);
   proto::HostRecord& host = (*hosts)[name];
   host.set_name(name);
+  const CredentialId previous_credential_id = host.credential_id();
   Status status = update(host);
   if (status) status = count_status;
   if (status) status = validate_host_record(host);
@@ -109,9 +119,12 @@ Result<std::optional<proto::HostRecord>> HostRegistry::attempt_update(const std:
   if (!status) return forward_error(status);
   // The time matters only if the store has lost a version that just an offline pool has.
   host.set_version(std::max<uint64_t>(host.version() + 1, absl::ToUnixMicros(absl::Now())));
+  // A new version that keeps the credential would undo a revocation that just an offline pool has.
   const Result<bool> is_committed = store_.commit_transaction(
       {.expected_revisions = {{kStateKey, state->revision}},
-       .writes = {{kStateKey, kPendingState}, {kHostPrefix + name, host.SerializeAsString()}}});
+       .writes = {{kStateKey, kPendingState}, {kHostPrefix + name, host.SerializeAsString()}},
+       .needs_every_pool =
+           !is_host_deleted(host) && host.credential_id() == previous_credential_id});
   if (!is_committed) return forward_error(is_committed);
   return *is_committed ? std::optional(host) : std::nullopt;
 }

@@ -25,6 +25,8 @@ class HostRegistry {
   Result<proto::HostRecord> update_host(const std::string& name, const Update& update,
                                         Duration timeout);
 
+  // Stores the records of pools that are newer. Fails unless all of them answer.
+  Status restore_hosts(const std::vector<PoolLocator>& pools, Duration timeout);
   // Reports a pool that does not answer, after it has updated all others.
   Status synchronize_pools(Duration timeout);
   // Does so only if a host or the membership has changed since it last succeeded.

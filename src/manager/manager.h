@@ -4,6 +4,7 @@
 #include "manager/host_registry.h"
 #include "manager/move_runner.h"
 #include "manager/placer.h"
+#include "manager/recovering_store.h"
 
 namespace pairstore {
 
@@ -13,15 +14,20 @@ struct Manager {
   Manager(ClusterConfig config, std::unique_ptr<KeyValueStore> key_value_store,
           std::unique_ptr<UringRuntime> runtime)
       : cluster_file(std::move(config)),
-        store(std::move(key_value_store)),
-        pools(std::move(runtime)) {}
+        pools(std::move(runtime)),
+        // Without managers, the store is new and private to one command.
+        store(cluster_file.load_config().managers.empty()
+                  ? std::move(key_value_store)
+                  : std::make_unique<RecoveringStore>(cluster_file, std::move(key_value_store),
+                                                      pools)) {}
 
   ClusterFile cluster_file;
-  const std::unique_ptr<KeyValueStore> store;
   PoolGateway pools;
+  const std::unique_ptr<KeyValueStore> store;
   Catalog catalog{cluster_file, *store, pools};
   ChangeExecutor changes{cluster_file, *store, pools, catalog};
   HostRegistry hosts{*store, pools, catalog};
+  RecordReplicator records{*store, pools, catalog};
   Placer placer{cluster_file, pools};
   MoveRunner moves{pools, catalog};
 };

@@ -29,6 +29,16 @@ Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logg
     manager.placer.refresh_samples();
     return Status();
   });
+  start_job("catch up with every pool", kShortInterval, [&manager] {
+    const auto is_committed = manager.store->commit_transaction({.needs_every_pool = true});
+    return is_committed ? Status() : forward_error(is_committed);
+  });
+  start_job("distribute changed records", kShortInterval,
+            [&manager, records = std::string()]() mutable {
+              return manager.records.synchronize_if_changed(records, kPoolTimeout);
+            });
+  start_job("synchronize the records", std::chrono::minutes(1),
+            [&manager] { return manager.records.synchronize_pools(kPoolTimeout); });
   start_job("index the pairs", kShortInterval,
             [&manager] { return manager.catalog.index_pairs(kPoolTimeout); });
   start_job("distribute changed hosts", kShortInterval,

@@ -7,7 +7,6 @@
 namespace pairstore {
 namespace {
 
-constexpr const char* kTokenPrefix = "tokens/";
 constexpr char kTokenSeparator = '~';
 // Not a valid token name.
 constexpr const char* kClusterSecretPrincipal = "(cluster secret)";
@@ -31,14 +30,19 @@ Result<ApiResponse> create_token(Manager& manager, const ApiRequest& request) {
                       "role '{}' is unknown; use administrator or read-only", role);
   }
   const std::string key = kTokenPrefix + name;
+  if (status = manager.records.check_capacity(key); !status) return forward_error(status);
   const std::string token = name + kTokenSeparator + generate_random_hex(32);
   const Json record{{"role", role}, {"sha256", hash_token(token)}};
   const Result<bool> is_committed = manager.store->commit_transaction(
       {.expected_revisions = {{key, 0}}, .writes = {{key, format_json(record)}}});
   if (!is_committed) return forward_error(is_committed);
-  if (*is_committed) return make_json_response({{"name", name}, {"role", role}, {"token", token}});
-  return make_error(ErrorCode::kAlreadyExists,
-                    "token '{}' already exists; revoke it or choose another name", name);
+  if (!*is_committed) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "token '{}' already exists; revoke it or choose another name", name);
+  }
+  // The token is valid, and only this response reveals it. A reconciler retries the copy.
+  std::ignore = manager.records.confirm_records(request.timeout / 2);
+  return make_json_response({{"name", name}, {"role", role}, {"token", token}});
 }
 
 Result<ApiResponse> list_tokens(Manager& manager, const ApiRequest&) {
@@ -62,7 +66,7 @@ Result<ApiResponse> revoke_token(Manager& manager, const ApiRequest& request) {
   const auto deleted =
       manager.store->commit_transaction({.writes = {{kTokenPrefix + name, std::nullopt}}});
   if (!deleted) return forward_error(deleted);
-  return make_json_response();
+  return make_status_response(manager.records.confirm_records(request.timeout));
 }
 
 Result<ApiPrincipal> authenticate_host(Manager& manager, const std::string& secret,

@@ -14,6 +14,14 @@ constexpr uint64_t kMaxExtraGenerationCount = 48;
 // record.
 constexpr uint64_t kReservedBytes = kBlockSize;
 
+Status check_command_level(const proto::JournalCommand& command, FeatureLevel level) {
+  if (level >= kThirdFeatureLevel || !command.host_command().has_put_manager_record()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the pool is at feature level {}, and stores manager records from level {}; "
+                    "upgrade both of its controllers",
+                    level, kThirdFeatureLevel);
+}
+
 }  // namespace
 
 JournalWriter::JournalWriter(PoolState& state, Replication& replication, Epoch epoch,
@@ -53,7 +61,9 @@ Status JournalWriter::append_record(RecordHeader header,
 Status JournalWriter::append_command(RecordHeader header, const proto::JournalCommand& command) {
   const std::string encoding = command.SerializeAsString();
   // A newer client's fields would be ignored here, but not by a newer partner.
-  if (Status status = check_fields_known(command.GetTypeName(), view_as_bytes(encoding)); !status) {
+  Status status = check_fields_known(command.GetTypeName(), view_as_bytes(encoding));
+  if (status) status = check_command_level(command, replication_.get_pool_feature_level());
+  if (!status) {
     header.type = RecordType::kRefusal;
     header.status = status.error().code;
     std::ignore = append_record(header, [](MutableByteSpan /*payload*/) {});

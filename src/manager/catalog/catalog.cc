@@ -59,6 +59,17 @@ std::vector<Correction> find_corrections(const StoredValues& entries, const Loca
   return corrections;
 }
 
+// Omits the copies that an operator has given up, unless they are the only ones.
+Locations omit_abandoned_copies(Locations locations, const StoredValues& abandoned_copies) {
+  for (const auto& [name, pool] : abandoned_copies) {
+    const auto location = locations.find(name);
+    if (location != locations.end() && location->second.size() > 1) {
+      location->second.erase(pool.value);
+    }
+  }
+  return locations;
+}
+
 }  // namespace
 
 Result<Membership> Catalog::read_membership() {
@@ -117,9 +128,11 @@ Status Catalog::record_move(const std::string& name, const PoolLocator& destinat
   return make_error(ErrorCode::kUnavailable, "other requests keep changing '{}'", name);
 }
 
-Status Catalog::reassign_name(const std::string& name, const PoolLocator& pool) {
+Status Catalog::reassign_name(const std::string& name, const PoolLocator& pool,
+                              const std::string& lost_pool_name) {
   const Result<bool> is_committed =
       store_.commit_transaction({.writes = {{kVolumePrefix + name, pool.get_pool().name},
+                                            {kAbandonedCopyPrefix + name, lost_pool_name},
                                             {kIntentPrefix + name, std::nullopt}}});
   return is_committed ? Status() : forward_error(is_committed);
 }
@@ -185,31 +198,33 @@ Status Catalog::fence_pool(const PoolLocator& pool, Duration timeout) {
 
 Status Catalog::synchronize_pools(const std::vector<PoolLocator>& pools, Duration timeout) {
   const Result<StoredValues> entries = store_.read_prefix(kVolumePrefix);
-  if (!entries) return forward_error(entries);
+  const auto abandoned_copies =
+      entries ? store_.read_prefix(kAbandonedCopyPrefix) : forward_error(entries);
+  if (!abandoned_copies) return forward_error(abandoned_copies);
   const auto contents = pools_.query_pools(pools, {}, timeout);
   Status status;
   Locations locations;
   std::set<std::string> queried_pools;
-  std::set<std::string> moving_names;
+  Locations moving_names;
   for (size_t index = 0; index < pools.size(); ++index) {
     if (!contents[index]) {
       status = forward_error(contents[index]);
       continue;
     }
     const std::string& pool_name = *queried_pools.insert(pools[index].get_pool().name).first;
-    moving_names.insert(contents[index]->moving_names().begin(),
-                        contents[index]->moving_names().end());
+    for (const std::string& name : contents[index]->moving_names()) {
+      moving_names[name].insert(pool_name);
+    }
     for (const proto::VolumeInfo& volume : contents[index]->volumes()) {
       locations[split_snapshot_name(volume.name()).first].insert(pool_name);
     }
   }
-  std::vector<Correction> corrections = find_corrections(*entries, locations, queried_pools);
-  // During a cutover no pool lists the volume, and its entry keeps the name in use.
-  std::erase_if(corrections, [&moving_names](const Correction& correction) {
-    return !correction.pool_name && moving_names.contains(correction.volume_name);
-  });
-  Status applied = apply_corrections(store_, corrections);
+  // During a cutover no pool lists the volume, and an entry must keep its name in use.
+  Locations holders = omit_abandoned_copies(locations, *abandoned_copies);
+  holders.merge(moving_names);
+  Status applied = apply_corrections(store_, find_corrections(*entries, holders, queried_pools));
   if (!applied) return applied;
+  if (!status) return status;
   for (auto& [name, pool_names] : locations) {
     const auto entry = entries->find(name);
     if (entry != entries->end() && !queried_pools.contains(entry->second.value)) {
@@ -221,7 +236,33 @@ Status Catalog::synchronize_pools(const std::vector<PoolLocator>& pools, Duratio
                       "which of them `volume clone` and `volume delete` act on",
                       name, *pool_names.begin(), *pool_names.rbegin());
   }
-  return status;
+  return {};
+}
+
+Status Catalog::copy_names(const std::vector<PoolLocator>& pools, Duration timeout) {
+  const Status status = synchronize_pools(pools, timeout);
+  return !status && status.error().code == ErrorCode::kAlreadyExists ? Status() : status;
+}
+
+Status Catalog::index_pools(const std::vector<PoolLocator>& pools, Duration timeout) {
+  for (const PoolLocator& pool : pools) {
+    if (Status fenced = fence_pool(pool, timeout); !fenced) return fenced;
+  }
+  return copy_names(pools, timeout);
+}
+
+Status Catalog::delete_entries_of_removed_pools() {
+  const Result<StoredValues> entries = store_.read_prefix(kVolumePrefix);
+  const Result<Membership> membership = entries ? read_membership() : forward_error(entries);
+  if (!membership) return forward_error(membership);
+  if (Status configured = membership->check_pairs_are_configured(); !configured) return configured;
+  std::vector<Correction> deletions;
+  for (const auto& [name, entry] : *entries) {
+    if (!membership->is_member_pool(entry.value)) {
+      deletions.push_back({name, entry.revision, std::nullopt});
+    }
+  }
+  return apply_corrections(store_, deletions);
 }
 
 Status Catalog::index_pairs(Duration timeout) {
@@ -238,11 +279,7 @@ Status Catalog::index_pairs(Duration timeout) {
     return make_error(ErrorCode::kUnavailable, "a pair that is being added is missing from {}",
                       membership->config->path);
   }
-  for (const PoolLocator& pool : pools) {
-    if (Status fenced = fence_pool(pool, timeout); !fenced) return fenced;
-  }
-  Status status = synchronize_pools(pools, timeout);
-  if (!status && status.error().code != ErrorCode::kAlreadyExists) return status;
+  if (Status indexed = index_pools(pools, timeout); !indexed) return indexed;
   return update_membership([&pools](Membership& current) {
     for (const PoolLocator& pool : pools) {
       PairState& state = current.states[pool.get_pair().name];

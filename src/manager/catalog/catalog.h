@@ -9,6 +9,7 @@ namespace pairstore {
 
 inline constexpr const char* kVolumePrefix = "volumes/";
 inline constexpr const char* kIntentPrefix = "intents/";
+inline constexpr const char* kAbandonedCopyPrefix = "abandoned/";
 
 // A volume and its snapshots, as their pool reports them.
 struct LocatedFamily {
@@ -36,7 +37,9 @@ class Catalog {
   // Sets the entry of a volume after a move's cutover, unless it has left destination again.
   Status record_move(const std::string& name, const PoolLocator& destination, Duration timeout);
   // Points the entry to pool, and drops any intent, which a lost pool could never resolve.
-  Status reassign_name(const std::string& name, const PoolLocator& pool);
+  // Records that a copy in the lost pool is never preferred to another.
+  Status reassign_name(const std::string& name, const PoolLocator& pool,
+                       const std::string& lost_pool_name);
   // family is what pool, the entry for name, has reported. If a move has outdated either, waits
   // until a pool lists the volume, corrects the entry and returns true.
   Result<bool> wait_for_cutover(const std::string& name, const PoolLocator& pool,
@@ -47,6 +50,12 @@ class Catalog {
   // Makes the entries for pools match their contents. Reports pools that do not answer and names
   // that are in two pools, after it has corrected all other entries.
   Status synchronize_pools(const std::vector<PoolLocator>& pools, Duration timeout);
+  // The same, but a name that is in two pools is no error.
+  Status copy_names(const std::vector<PoolLocator>& pools, Duration timeout);
+  // Fences pools and then copies their names, so that no unfinished change can add another.
+  Status index_pools(const std::vector<PoolLocator>& pools, Duration timeout);
+  // Fails if the cluster file lacks a member pair, whose pools would look removed.
+  Status delete_entries_of_removed_pools();
   // Makes every kIndexing pair kActive.
   Status index_pairs(Duration timeout);
 

@@ -1,6 +1,7 @@
 #include "manager/catalog/change_executor.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/time/clock.h>
 
 #include <ctime>
 #include <random>
@@ -32,6 +33,25 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Intent, name, pool, kind, request_key, nonce)
 
 std::string make_key(const char* prefix, const std::string& name) {
   return prefix + split_snapshot_name(name).first;
+}
+
+bool is_request_expired(const std::string& stored_time) {
+  std::time_t unix_time = 0;
+  return !absl::SimpleAtoi(stored_time, &unix_time) ||
+         unix_time <= std::time(nullptr) - kRequestIdLifetimeSeconds;
+}
+
+// Not atomic.
+Status write_in_batches(KeyValueStore& store,
+                        const std::map<std::string, std::optional<std::string>>& writes) {
+  for (auto write = writes.begin(); write != writes.end();) {
+    Transaction batch;
+    while (write != writes.end() && batch.writes.size() < kMaxTransactionSize) {
+      batch.writes.insert(*write++);
+    }
+    if (const auto result = store.commit_transaction(batch); !result) return forward_error(result);
+  }
+  return {};
 }
 
 // Commands without a manager fence each other, and would do so forever if they retried in step.
@@ -98,27 +118,62 @@ Status ChangeExecutor::resolve_abandoned_intents(StoredValues& previous_intents,
   return first_error;
 }
 
+Status ChangeExecutor::resolve_all_intents(Duration timeout) {
+  const Result<StoredValues> intents = store_.read_prefix(kIntentPrefix);
+  const auto membership = intents ? catalog_.read_membership() : forward_error(intents);
+  if (!membership) return forward_error(membership);
+  for (const auto& [name, intent] : *intents) {
+    const auto record = parse_json_object(intent.value).value_or(Json::object());
+    if (membership->is_member_pool(ObjectReader(record).read_string("pool"))) {
+      Status status = complete_intent(intent.value, std::nullopt, timeout);
+      if (!status) return status;
+      continue;
+    }
+    const Result<bool> is_committed =
+        store_.commit_transaction({.expected_revisions = {{kIntentPrefix + name, intent.revision}},
+                                   .writes = {{kIntentPrefix + name, std::nullopt}}});
+    if (!is_committed) return forward_error(is_committed);
+  }
+  return {};
+}
+
 Status ChangeExecutor::expire_request_ids() {
   const Result<StoredValues> requests = store_.read_prefix(kRequestPrefix);
   if (!requests) return forward_error(requests);
-  std::vector<Transaction> deletions;
+  std::map<std::string, std::optional<std::string>> deletions;
   for (const auto& [key, request] : *requests) {
-    std::time_t unix_time = 0;
-    if (absl::SimpleAtoi(request.value, &unix_time) &&
-        unix_time > std::time(nullptr) - kRequestIdLifetimeSeconds) {
-      continue;
-    }
-    if (deletions.empty() || deletions.back().writes.size() == kMaxTransactionSize) {
-      deletions.emplace_back();
-    }
-    deletions.back().writes[kRequestPrefix + key] = std::nullopt;
+    if (is_request_expired(request.value)) deletions[kRequestPrefix + key] = std::nullopt;
   }
-  for (const Transaction& deletion : deletions) {
-    if (const auto result = store_.commit_transaction(deletion); !result) {
-      return forward_error(result);
+  return write_in_batches(store_, deletions);
+}
+
+Status ChangeExecutor::restore_request_ids(std::span<const Result<proto::QueryResult>> replicas) {
+  const Result<StoredValues> requests = store_.read_prefix(kRequestPrefix);
+  if (!requests) return forward_error(requests);
+  std::map<std::string, std::optional<std::string>> writes;
+  for (const Result<proto::QueryResult>& replica : replicas) {
+    if (!replica) continue;
+    for (const proto::ManagerRecord& record : replica->manager_records()) {
+      if (record.name().starts_with(kRequestPrefix) && !is_request_expired(record.value())) {
+        writes[record.name()] = record.value();
+      }
     }
   }
-  return {};
+  for (const auto& [key, request] : *requests) writes.erase(kRequestPrefix + key);
+  return write_in_batches(store_, writes);
+}
+
+void ChangeExecutor::copy_request_id(const PoolLocator& pool, const std::string& request_key,
+                                     Duration timeout) {
+  if (cluster_file_.load_config().managers.empty()) return;
+  proto::Command command;
+  proto::ManagerRecord& record = *command.mutable_put_manager_record();
+  record.set_name(request_key);
+  record.set_version(absl::ToUnixMicros(absl::Now()));
+  record.set_value(std::to_string(std::time(nullptr)));
+  record.set_is_transient(true);
+  // The change stands, and a pool below feature level 3 refuses the record.
+  std::ignore = pools_.execute_command(pool, command, timeout);
 }
 
 Result<ChangeExecutor::NameState> ChangeExecutor::read_unlocked_state(const std::string& name,
@@ -188,13 +243,19 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
                               {state.request_key, 0},
                               {kMembershipKey, state.membership.revision},
                               {make_key(kVolumePrefix, change.name), state.entry.revision}},
-       .writes = {{intent_key, intent}}});
+       .writes = {{intent_key, intent}},
+       // Another pool may have the name, or the ID of an earlier run of a destructive request.
+       .needs_every_pool =
+           change.choose_pool || command.has_delete_volume() || command.has_restore_snapshot()});
   if (!is_committed || !*is_committed) return is_committed;
 
   Status status = pools_.execute_command(target->pool, command, timeout);
   if (!status && status.error().is_retryable()) {
     status.error().message.insert(0, "the change may or may not have been applied: ");
     return forward_error(status);
+  }
+  if (status && command.has_restore_snapshot()) {
+    copy_request_id(target->pool, state.request_key, timeout);
   }
   // The pool's answer stands. If the completion fails, a reconciler repeats it.
   std::ignore = complete_intent(intent, status.has_value(), timeout);
@@ -279,6 +340,7 @@ Status ChangeExecutor::complete_intent(const std::string& encoded_intent,
   if (is_applied.value_or(!is_in_cutover && intent.kind == (exists ? Change::Kind::kCreation
                                                                    : Change::Kind::kDeletion))) {
     completion.writes[intent.request_key] = std::to_string(std::time(nullptr));
+    if (intent.kind == Change::Kind::kDeletion) copy_request_id(*pool, intent.request_key, timeout);
   }
   const Result<bool> is_committed = store_.commit_transaction(completion);
   return is_committed ? Status() : forward_error(is_committed);

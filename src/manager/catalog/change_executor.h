@@ -33,6 +33,10 @@ class ChangeExecutor {
 
   // Resolves the intents that are in previous_intents and unchanged, and replaces previous_intents.
   Status resolve_abandoned_intents(StoredValues& previous_intents, Duration timeout);
+  // Resolves every intent now, and deletes those for pools that are no longer members.
+  Status resolve_all_intents(Duration timeout);
+  // Stores the request IDs that replicas, the pools' manager records, have and the store lacks.
+  Status restore_request_ids(std::span<const Result<proto::QueryResult>> replicas);
   // Forgets the request IDs that are older than a day.
   Status expire_request_ids();
 
@@ -53,6 +57,8 @@ class ChangeExecutor {
                                       Duration timeout);
   Result<LocatedFamily> query_target(const Result<PoolLocator>& pool, const std::string& name,
                                      Duration timeout);
+  // Lets pool restore the ID of a request that has destroyed data, and must never run again.
+  void copy_request_id(const PoolLocator& pool, const std::string& request_key, Duration timeout);
   // is_applied is the answer to the intent's command. Without one, the pool is fenced first.
   Status complete_intent(const std::string& encoded_intent, std::optional<bool> is_applied,
                          Duration timeout);

@@ -33,11 +33,15 @@ std::string decode_base64(const std::string& text) {
 struct TransactionReply {
   bool has_succeeded = false;
   StoredValues values;  // Of all range requests.
+  Revision store_revision = 0;
+  uint64_t raft_term = 0;
 };
 
 Result<TransactionReply> parse_reply(const std::string& text) try {
   Json reply = Json::parse(text);
   TransactionReply result{.has_succeeded = reply.value("succeeded", false)};
+  result.store_revision = std::stoull(reply.at("header").value("revision", "0"));
+  result.raft_term = std::stoull(reply.at("header").value("raft_term", "0"));
   for (Json& response : reply["responses"]) {
     for (const Json& entry : response["response_range"]["kvs"]) {
       result.values[decode_base64(entry.at("key")).substr(kRootPrefix.size())] = {
@@ -107,19 +111,27 @@ class EtcdStore final : public KeyValueStore {
       write["key"] = encode_key(key);
       if (value) write["value"] = absl::Base64Escape(*value);
     }
-    const auto reply = send_transaction(request);
+    const auto reply = send_transaction(request, transaction.expected_interruption_count);
     if (!reply) return forward_error(reply);
     return reply->has_succeeded;
   }
 
+  [[nodiscard]] uint64_t get_interruption_count() const override { return interruption_count_; }
+
  private:
-  Result<TransactionReply> send_transaction(const Json& request) {
+  Result<TransactionReply> send_transaction(
+      const Json& request, std::optional<uint64_t> expected_interruption_count = std::nullopt) {
     const std::string body = format_json(request);
     const auto deadline = std::chrono::steady_clock::now() + kRetryPeriod;
     const size_t first_index = preferred_index_;
     for (size_t attempt = 0;; ++attempt) {
       const size_t index = (first_index + attempt) % members_.size();
+      if (expected_interruption_count && *expected_interruption_count != interruption_count_) {
+        return make_error(ErrorCode::kStaleRequest, "etcd may have restarted");
+      }
+      const Revision previous_revision = highest_revision_;
       Result<TransactionReply> reply = send_to_member(index, body);
+      detect_interruption(reply, previous_revision);
       if (reply) {
         preferred_index_ = index;
         return reply;
@@ -135,6 +147,19 @@ class EtcdStore final : public KeyValueStore {
     }
   }
 
+  // A restart breaks the idle connections and starts a new term. A member that is reverted with its
+  // memory may do neither, but repeats revisions. previous_revision is from before the request.
+  void detect_interruption(const Result<TransactionReply>& reply, Revision previous_revision) {
+    const std::scoped_lock lock(mutex_);
+    if (!reply || reply->raft_term != raft_term_ || reply->store_revision < previous_revision) {
+      ++interruption_count_;
+      highest_revision_ = 0;
+    }
+    if (!reply) return;
+    raft_term_ = reply->raft_term;
+    highest_revision_ = std::max(highest_revision_.load(), reply->store_revision);
+  }
+
   Result<TransactionReply> send_to_member(size_t index, const std::string& body) {
     Result<std::unique_ptr<HttpClient>> client = acquire_client(index);
     if (!client) return forward_error(client);
@@ -143,7 +168,7 @@ class EtcdStore final : public KeyValueStore {
                                                  .headers = {{"Content-Type", kJsonContentType}},
                                                  .body = body});
     if (const std::scoped_lock lock(mutex_); result) {
-      idle_clients_[index].push_back(std::move(*client));
+      if (result->keeps_connection) idle_clients_[index].push_back(std::move(*client));
     } else {
       idle_clients_[index].clear();
       return forward_error(result);
@@ -165,7 +190,10 @@ class EtcdStore final : public KeyValueStore {
   std::vector<EtcdMemberConfig> members_;
   const TlsOptions identity_;
   std::atomic<size_t> preferred_index_ = 0;
+  std::atomic<uint64_t> interruption_count_ = 0;
+  std::atomic<Revision> highest_revision_ = 0;  // Since the last interruption.
   std::mutex mutex_;
+  uint64_t raft_term_ = 0;
   // By member. There is at most one for each calling thread.
   std::vector<std::vector<std::unique_ptr<HttpClient>>> idle_clients_;
 };

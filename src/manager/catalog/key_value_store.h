@@ -28,6 +28,10 @@ struct Transaction {
   std::map<std::string, Revision> expected_revisions;
   std::map<std::string, std::string> expected_values;        // Not empty.
   std::map<std::string, std::optional<std::string>> writes;  // nullopt deletes the key.
+  // For a change that is wrong if any pool knows more than the store. See RecoveringStore.
+  bool needs_every_pool = false;
+  // The commit fails with kStaleRequest, instead of being sent or sent again, if the count differs.
+  std::optional<uint64_t> expected_interruption_count;
 };
 
 // A linearizable store. Its methods block and are thread-safe.
@@ -42,6 +46,8 @@ class KeyValueStore {
   // Returns false if a revision or value differs. That includes a change by this very transaction,
   // if it was sent again after a lost reply.
   virtual Result<bool> commit_transaction(const Transaction& transaction) = 0;
+  // Increases, before the operation returns, whenever the store may have restarted with older data.
+  [[nodiscard]] virtual uint64_t get_interruption_count() const = 0;
 
   Result<StoredValue> read_key(const std::string& key) {
     const auto values = read_keys({key});

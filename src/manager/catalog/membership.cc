@@ -45,6 +45,22 @@ bool Membership::is_indexed() const {
       states, [](const auto& entry) { return entry.second == PairState::kIndexing; });
 }
 
+Status Membership::check_pairs_are_configured() const {
+  for (const auto& [name, state] : states) {
+    if (state == PairState::kUnused || find_pair_pools(*config, name)) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "{0} is missing from {1}; add it, or run `pairstore pair remove {0}` if it "
+                      "is lost",
+                      name, config->path);
+  }
+  return {};
+}
+
+bool Membership::is_member_pool(const std::string& pool_name) const {
+  const Result<PoolLocator> pool = find_pool(*config, pool_name);
+  return pool && get_state(pool->get_pair().name) != PairState::kUnused;
+}
+
 std::vector<PoolLocator> Membership::list_member_pools(std::optional<PairState> state) const {
   std::vector<PoolLocator> pools = list_pools(*config);
   std::erase_if(pools, [&](const PoolLocator& pool) {

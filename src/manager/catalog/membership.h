@@ -23,6 +23,9 @@ struct Membership {
 
   [[nodiscard]] PairState get_state(const std::string& pair_name) const;
   [[nodiscard]] bool is_indexed() const;
+  // Fails if the cluster file lacks a pair that is not kUnused.
+  [[nodiscard]] Status check_pairs_are_configured() const;
+  [[nodiscard]] bool is_member_pool(const std::string& pool_name) const;
   // Returns the pools of the pairs in the given state, or in any state but kUnused.
   [[nodiscard]] std::vector<PoolLocator> list_member_pools(
       std::optional<PairState> state = std::nullopt) const;

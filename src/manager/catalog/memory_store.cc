@@ -43,6 +43,8 @@ class MemoryStore final : public KeyValueStore {
     return true;
   }
 
+  [[nodiscard]] uint64_t get_interruption_count() const override { return 0; }
+
  private:
   StoredValue find_value(const std::string& key) const {
     const auto entry = values_.find(key);

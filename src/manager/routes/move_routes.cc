@@ -158,10 +158,13 @@ Status check_destination_is_lost(Manager& manager, const MoveExport& state, Dura
 // Sets the catalog first: if the revert then fails, the move is still listed for a retry.
 Status abandon_destination(Manager& manager, const LocatedMove& found, Duration timeout) {
   Status status = check_destination_is_lost(manager, found.state, timeout);
+  const std::string& lost_pool_name = found.state.destination().pool_name();
   for (const std::string& name : found.state.volume_names()) {
-    if (status) status = manager.catalog.reassign_name(name, found.source);
+    if (status) status = manager.catalog.reassign_name(name, found.source, lost_pool_name);
   }
   if (!status) return status;
+  // Most pools may be lost, so this cannot be required. A reconciler retries it.
+  std::ignore = manager.records.confirm_records(timeout / 2);
   const Move move{.source = found.source, .id = found.state.move_id()};
   return manager.pools.run_task<void>([&](Runtime& runtime) {
     return force_revert(runtime, move, "an operator gave up the destination pool");
@@ -198,6 +201,7 @@ Result<ApiResponse> drain_pair(Manager& manager, const ApiRequest& request) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} is the last active pair; add another with `pairstore pair add`", name);
   });
+  if (status) status = manager.records.confirm_records(request.timeout);
   Json groups = Json::array();
   for (const PoolLocator& pool : *pools) {
     if (status) status = manager.catalog.fence_pool(pool, request.timeout);

@@ -41,6 +41,7 @@ Result<ApiResponse> add_pair(Manager& manager, const ApiRequest& request) {
   std::ignore = manager.hosts.synchronize_pools(request.timeout);
   manager.placer.refresh_samples();
   if (status) status = manager.catalog.index_pairs(request.timeout);
+  if (status) status = manager.records.confirm_records(request.timeout);
   // Reports the pair's volumes whose names are in use elsewhere.
   if (status) status = manager.catalog.synchronize_pools(*pools, request.timeout);
   return make_status_response(status);
@@ -85,19 +86,19 @@ Status check_pair_is_empty(Manager& manager, const std::vector<PoolLocator>& poo
 Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
   const std::string& name = request.parameters.at("name");
   const auto pools = find_pair_pools(manager.cluster_file.load_config(), name);
-  return make_status_response(
-      manager.catalog.update_membership([&](Membership& membership) -> Status {
-        const PairState state = std::exchange(membership.states[name], PairState::kUnused);
-        // The operator has given up a pair that is no longer in the cluster file.
-        if (!pools) return state == PairState::kUnused ? forward_error(pools) : Status();
-        if (state == PairState::kUnused) return {};
-        if (state == PairState::kDraining) {
-          return check_pair_is_empty(manager, *pools, request.timeout);
-        }
-        return make_error(ErrorCode::kFailedPrecondition,
-                          "{0} is {1}; run `pairstore pair drain {0}` first", name,
-                          format_pair_state(state));
-      }));
+  const Status status = manager.catalog.update_membership([&](Membership& membership) -> Status {
+    const PairState state = std::exchange(membership.states[name], PairState::kUnused);
+    // The operator has given up a pair that is no longer in the cluster file.
+    if (!pools) return state == PairState::kUnused ? forward_error(pools) : Status();
+    if (state == PairState::kUnused) return {};
+    if (state == PairState::kDraining) {
+      return check_pair_is_empty(manager, *pools, request.timeout);
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{0} is {1}; run `pairstore pair drain {0}` first", name,
+                      format_pair_state(state));
+  });
+  return make_status_response(status ? manager.records.confirm_records(request.timeout) : status);
 }
 
 Result<ApiResponse> rebuild_catalog(Manager& manager, const ApiRequest& request) {

@@ -6,6 +6,7 @@
 #include "pool/sector_reader.h"
 #include "protocol/frame.h"
 #include "protocol/host_rules.h"
+#include "protocol/manager_record_rules.h"
 
 namespace pairstore {
 
@@ -69,6 +70,16 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
       return (*result.add_hosts() = host).ByteSizeLong();
     };
     status = fill_query_page(*query, std::move(hosts), add_host, result);
+  } else if (is_administrator && query->volume_name() == kManagerRecordSelector) {
+    std::vector<std::reference_wrapper<const proto::ManagerRecord>> records;
+    for (const auto& [name, record] : state_.get_manager_records().get_records()) {
+      records.emplace_back(record);
+    }
+    const auto add_record = [&](const proto::ManagerRecord& record) {
+      return (*result.add_manager_records() = record).ByteSizeLong();
+    };
+    result.set_stores_manager_records(true);
+    status = fill_query_page(*query, std::move(records), add_record, result);
   } else {
     const auto volumes =
         is_administrator

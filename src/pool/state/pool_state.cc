@@ -37,6 +37,7 @@ Status PoolState::load_checkpoint(ByteSpan metadata) {
   if (!catalog_.has_lifetime()) access_.load_legacy_sessions(*message);
   exports_.load(*message);
   imports_.load(*message);
+  manager_records_.load(*message);
   generations_.clear();
   generations_.push_back({.begin_offset = ring_.get_tail().offset});
   checkpoint_metadata_ = {.shared_part = std::make_shared<std::string>(view_as_text(metadata))};
@@ -183,6 +184,8 @@ Status PoolState::apply_host_command(const proto::Command& command, const Record
     case proto::Command::kAdvanceCatalogGeneration:
       catalog_.advance_generation();
       return {};
+    case proto::Command::kPutManagerRecord:
+      return manager_records_.put_record(command.put_manager_record());
     case proto::Command::kFenceEarlierSessions:
       for (const ClientId fenced_id : sessions_.fence_earlier_sessions(client_id)) {
         access_.replace_session(fenced_id, client_id);
@@ -268,6 +271,7 @@ void PoolState::seal_generation(const JournalPosition& end) {
     access_.save(*metadata.mutable_access());
     exports_.save(metadata);
     imports_.save(metadata);
+    manager_records_.save(metadata);
     shared_metadata_ = std::make_shared<std::string>(metadata.SerializeAsString());
   }
   proto::PoolMetadata sessions;

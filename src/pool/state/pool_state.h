@@ -6,6 +6,7 @@
 #include "pool/moves/export_table.h"
 #include "pool/moves/import_table.h"
 #include "pool/state/index_generation.h"
+#include "pool/state/manager_record_table.h"
 #include "pool/state/session_table.h"
 #include "pool/state/volume_catalog.h"
 
@@ -59,6 +60,7 @@ class PoolState {
   [[nodiscard]] const AccessControl& get_access() const { return access_; }
   [[nodiscard]] const ExportTable& get_exports() const { return exports_; }
   [[nodiscard]] const ImportTable& get_imports() const { return imports_; }
+  [[nodiscard]] const ManagerRecordTable& get_manager_records() const { return manager_records_; }
   // Oldest first. The last one is open, and the others are sealed.
   [[nodiscard]] const std::deque<JournalGeneration>& get_generations() const {
     return generations_;
@@ -93,6 +95,7 @@ class PoolState {
   AccessControl access_{catalog_, sessions_};
   ExportTable exports_{catalog_, access_};
   ImportTable imports_{catalog_, access_};
+  ManagerRecordTable manager_records_;
   std::deque<JournalGeneration> generations_{1};
   EncodedMetadata checkpoint_metadata_;
   // The last boundary's shared part. Null if a record may have changed it since.

@@ -68,7 +68,8 @@ class BeastHttpClient final : public HttpClient {
         [&](auto on_complete) { beast::http::async_read(stream, buffer_, parser, on_complete); });
     if (!received) return forward_error(sent ? received : sent);
     return Response{.status = static_cast<int>(parser.get().result_int()),
-                    .body = std::move(parser.get().body())};
+                    .body = std::move(parser.get().body()),
+                    .keeps_connection = parser.keep_alive()};
   }
 
   void start_timeout(Duration timeout) {

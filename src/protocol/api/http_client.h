@@ -24,6 +24,7 @@ class HttpClient {
   struct Response {
     int status = 0;
     std::string body;
+    bool keeps_connection = false;  // Whether the server accepts another request on it.
   };
 
   // Uses HTTPS if address has TlsOptions, and then presents the certificate of identity, if any.

@@ -7,6 +7,7 @@ import signal
 import nbd
 import pytest
 
+from cluster.etcd import delete_prefix, write_keys
 from harness.gateway import Gateway
 from harness.moves import (
     VOLUME_SIZE,
@@ -79,6 +80,20 @@ def test_host_never_reads_the_copy_of_a_destination_that_returns(cluster, conten
     socket_path = cluster.directory / "refused.sock"
     refusal = cluster.run("attach", "data", "--socket", socket_path, expected_status=1)
     assert "one must be deleted" in refusal.stderr
+
+
+def test_restored_catalog_does_not_prefer_an_abandoned_copy(cluster, contents):
+    start_move_and_wait_for_commit(cluster, "pair1")
+    stop_controllers(cluster, "pair1")
+    cluster.run(*FORCED_CANCELLATION)
+    overwrite_volume(cluster, contents)
+    cluster.run_dev("kill", "manager")
+    delete_prefix(cluster, "abandoned/")
+    delete_prefix(cluster, "versions/abandoned/")
+    write_keys(cluster, {"volumes/data": b"pair1-a-pool0"})
+    limit_checkpoints(cluster, "pair1", "0")
+    assert "is used in both" in cluster.run_dev("up", expected_status=1).stderr
+    verify_contents(cluster, contents)
 
 
 def test_recreated_destination_returns_the_volume_to_the_source(cluster, contents):

@@ -1,0 +1,44 @@
+// Copies to the pools the keys that cannot be derived from their volumes, so that the pools can
+// restore them. docs/formats/catalog.md describes the protocol.
+#pragma once
+
+#include "manager/catalog/catalog.h"
+
+namespace pairstore {
+
+inline constexpr const char* kTokenPrefix = "tokens/";
+
+// Adds a new version to transaction for each replicated key that it writes.
+Status add_record_versions(KeyValueStore& store, Transaction& transaction);
+
+// Any this many pools include one that has each confirmed change.
+constexpr size_t get_read_quorum(size_t pool_count) { return (pool_count + 2) / 2; }
+
+// The highest version of a key wins, in both directions. Thread-safe.
+class RecordReplicator {
+ public:
+  RecordReplicator(KeyValueStore& store, PoolGateway& pools, Catalog& catalog)
+      : store_(store), pools_(pools), catalog_(catalog) {}
+
+  // Stores the records of replicas that are newer. Ignores the replicas that are errors.
+  Status restore_records(std::span<const Result<proto::QueryResult>> replicas);
+
+  // Fails if key is new and the pools could not store it, which would fail every synchronization.
+  Status check_capacity(const std::string& key);
+  // Succeeds once every read quorum has all current records.
+  Status confirm_records(Duration timeout);
+  // Reports a pool that does not answer, after it has updated all others.
+  Status synchronize_pools(Duration timeout);
+  // Does so only if the records differ from synchronized_records, and replaces it after a success.
+  Status synchronize_if_changed(std::string& synchronized_records, Duration timeout);
+
+ private:
+  // Returns the result for each member pool.
+  Result<std::vector<Status>> update_replicas(Duration timeout);
+
+  KeyValueStore& store_;
+  PoolGateway& pools_;
+  Catalog& catalog_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,98 @@
+#include "manager/store_recovery.h"
+
+#include "config/topology.h"
+#include "protocol/manager_record_rules.h"
+
+namespace pairstore {
+namespace {
+
+// For a first attempt, so that an offline pool only briefly delays the requests that do not need
+// it.
+constexpr Duration kFirstRecoveryTimeout = std::chrono::seconds(1);
+constexpr Duration kRecoveryTimeout = std::chrono::seconds(5);
+
+std::string_view describe_level(RecoveryLevel level) {
+  return std::array{"no pool", "a pool", "a majority of the pools",
+                    "every pool"}[std::to_underlying(level)];
+}
+
+}  // namespace
+
+Status StoreRecovery::reach_level(RecoveryLevel level, const StoreEpoch& epoch) {
+  Progress progress = get_progress(epoch);
+  for (const Duration timeout : {kFirstRecoveryTimeout, kRecoveryTimeout}) {
+    if (progress.level >= level) return {};
+    if (timeout == kFirstRecoveryTimeout && progress.level != RecoveryLevel::kNone) continue;
+    const std::scoped_lock attempt_lock(attempt_mutex_);
+    const uint64_t previous_attempt_count = progress.attempt_count;
+    progress = get_progress(epoch);
+    // The threads that waited for an attempt share its outcome.
+    if (progress.level >= level ||
+        (progress.attempt_count > previous_attempt_count && progress.timeout >= timeout)) {
+      continue;
+    }
+    // The caller repeats its operation in the new epoch.
+    if (store_.get_interruption_count() != epoch.interruption_count) return {};
+    RecoveryLevel reached_level = RecoveryLevel::kNone;
+    progress.status = attempt_recovery(reached_level, timeout);
+    progress.level = std::max(progress.level, reached_level);
+    progress.timeout = timeout;
+    ++progress.attempt_count;
+    const std::scoped_lock progress_lock(progress_mutex_);
+    progress_ = progress;
+  }
+  if (progress.level >= level) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the manager or etcd has restarted, so the catalog may be outdated, and this "
+                    "request needs it to catch up with {}: {}",
+                    describe_level(level), progress.status.error().message);
+}
+
+StoreRecovery::Progress StoreRecovery::get_progress(const StoreEpoch& epoch) {
+  const std::scoped_lock lock(progress_mutex_);
+  return progress_.epoch == epoch ? progress_ : Progress{.epoch = epoch};
+}
+
+Status StoreRecovery::attempt_recovery(RecoveryLevel& level, Duration timeout) {
+  // 1. Restore the replicated keys. The old membership may lack a pair, so ask every pool.
+  const std::vector<PoolLocator> all_pools = list_pools(cluster_file_.load_config());
+  const auto replicas = pools_.query_pools(all_pools, kManagerRecordSelector, timeout);
+  const Status restored = records_.restore_records(replicas);
+  const auto membership = restored ? catalog_.read_membership() : forward_error(restored);
+  if (!membership) return forward_error(membership);
+
+  Status availability = membership->check_pairs_are_configured();
+  const std::vector<PoolLocator> members = membership->list_member_pools();
+  std::vector<PoolLocator> online_members;
+  for (size_t index = 0; index < all_pools.size(); ++index) {
+    if (membership->get_state(all_pools[index].get_pair().name) == PairState::kUnused) continue;
+    if (replicas[index]) online_members.push_back(all_pools[index]);
+    if (!replicas[index]) availability = forward_error(replicas[index]);
+  }
+  if (availability && online_members.size() != members.size()) {
+    return make_error(ErrorCode::kUnavailable, "{} has changed; retry", membership->config->path);
+  }
+  if (online_members.empty() && !members.empty()) return availability;
+
+  // 2. Restore the hosts, request IDs and volume names of the pools that have answered.
+  Status status = hosts_.restore_hosts(online_members, kRecoveryTimeout);
+  if (status) status = changes_.restore_request_ids(replicas);
+  if (status) status = catalog_.copy_names(online_members, kRecoveryTimeout);
+  if (!status) return status;
+  const bool has_majority = online_members.size() >= get_read_quorum(members.size());
+  level = has_majority || members.empty() ? RecoveryLevel::kMajority : RecoveryLevel::kOnePool;
+
+  // 3. With every pool, make the volume names exact.
+  status = availability ? recover_volume_names(members) : availability;
+  if (status) level = RecoveryLevel::kEveryPool;
+  return status;
+}
+
+Status StoreRecovery::recover_volume_names(const std::vector<PoolLocator>& pools) {
+  // An outdated intent excludes its name from the copy, and its resolution can delete the entry.
+  Status status = changes_.resolve_all_intents(kRecoveryTimeout);
+  if (status) status = catalog_.delete_entries_of_removed_pools();
+  return status ? catalog_.index_pools(pools, kRecoveryTimeout) : status;
+}
+
+}  // namespace pairstore
