@@ -50,9 +50,15 @@ Task<Status> ShelfDisk::read_or_create_label() {
   const Status sync_status = co_await sync_completion;
   if (!sync_status) co_return sync_status;
 
-  Completion<Result<ByteSpan>> read_completion;
-  file_->read(0, std::min(kEmptyCheckSize, file_->get_size()), read_completion.make_callback());
-  const Result<ByteSpan> file_prefix = co_await read_completion;
+  Completion<Result<ByteSpan>> label_completion;
+  file_->read(0, kDiskLabelSize, label_completion.make_callback());
+  Result<ByteSpan> file_prefix = co_await label_completion;
+  // An unreadable sector after the label must not fail a disk that has one.
+  Completion<Result<ByteSpan>> prefix_completion;
+  if (file_prefix && is_all_zero(*file_prefix)) {
+    file_->read(0, std::min(kEmptyCheckSize, file_->get_size()), prefix_completion.make_callback());
+    file_prefix = co_await prefix_completion;
+  }
   if (!file_prefix) co_return forward_error(file_prefix);
   auto label = parse_label(*file_prefix);
   if (!label) co_return forward_error(label);
