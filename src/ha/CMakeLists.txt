@@ -1,2 +1,2 @@
 pairstore_add_library(ha pairstore_frontend pairstore_store_worker)
-pairstore_add_source_directories(ha detection mailbox mirror)
+pairstore_add_source_directories(ha detection mailbox mirror recovery)

@@ -1,29 +1,16 @@
 #include "ha/journal_recovery.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "base/test_hooks.h"
-#include "ha/mailbox/mailbox_quorum.h"
 #include "ha/mirror/journal_read_service.h"
+#include "ha/recovery/chain_merge.h"
+#include "ha/recovery/log_tail.h"
 #include "journal/position_encoding.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
 namespace {
-
-constexpr uint64_t kScanBytesPerYield = 4 * kMiB;
-constexpr uint64_t kFirstReadSize = 64 * kKiB;
-constexpr Duration kVotePollInterval = std::chrono::milliseconds(1);
-
-// The chain of records on one log disk.
-struct LogCopy {
-  explicit LogCopy(uint64_t capacity) : memory(capacity), ring(memory.get_bytes()) {}
-
-  UninitializedBytes memory;
-  JournalRing ring;
-  uint64_t disk_id = 0;  // Set once the whole chain has been read.
-};
 
 // Returns true if more bytes could extend the chain.
 bool extend_over_records(JournalRing& ring, uint64_t end_offset) {
@@ -32,116 +19,6 @@ bool extend_over_records(JournalRing& ring, uint64_t end_offset) {
     if (!record)
       return record.error() == ChainEnd::kIncomplete && end_offset < ring.get_offset_limit();
   }
-}
-
-// Reads until the chain ends or has reached end_offset.
-Task<> read_log_disk(Clock& clock, Duration vote_timeout, ShelfReservation& reservation,
-                     size_t shelf_index, uint64_t end_offset, LogCopy& copy) {
-  // The third shelf answers a moment after the majority, and may hold the only undamaged copy.
-  const TimePoint deadline = clock.get_time() + vote_timeout;
-  while (!reservation.is_voting(shelf_index)) {
-    if (clock.get_time() >= deadline) co_return;
-    co_await sleep_for(clock, kVotePollInterval);
-  }
-
-  const uint64_t disk_id = reservation.get_log_disk_id(shelf_index);
-  JournalRing& ring = copy.ring;
-  const uint64_t start_offset = ring.get_head().offset;
-  uint64_t offset = align_down(start_offset, kBlockSize);
-  uint64_t max_length = kFirstReadSize;
-  while (extend_over_records(ring, offset) && ring.get_head().offset < end_offset) {
-    const uint64_t length =
-        ring.get_contiguous_bytes(offset, std::min(offset + max_length, ring.get_offset_limit()))
-            .size();
-    const ShelfRequest request{.offset = offset % ring.get_capacity(),
-                               .length = static_cast<uint32_t>(length),
-                               .disk_index = kLogDiskIndex,
-                               .opcode = ShelfOpcode::kRead};
-    Completion<Result<ByteSpan>> completion;
-    reservation.send_request(shelf_index, request, {}, completion.make_callback());
-    const Result<ByteSpan> bytes = co_await completion;
-    if (!bytes || bytes->size() != length) co_return;
-    const uint64_t first_offset = std::max(offset, start_offset);
-    PAIRSTORE_CHECK(ring.store_bytes(first_offset, bytes->subspan(first_offset - offset)));
-    offset += length;
-    max_length = kMaxDiskTransferSize;
-  }
-  copy.disk_id = disk_id;
-}
-
-using LogCopies = std::deque<LogCopy>;
-
-Task<LogCopies> read_log_disks(Clock& clock, const Settings& settings, uint64_t capacity,
-                               ShelfReservation& reservation, JournalPosition start,
-                               uint64_t end_offset) {
-  LogCopies copies;
-  std::vector<Task<>> reads;
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    LogCopy& copy = copies.emplace_back(capacity);
-    copy.ring.reset(start);
-    reads.push_back(read_log_disk(clock, settings.detection.heartbeat_interval, reservation, index,
-                                  end_offset, copy));
-  }
-  for (const Task<>& read : reads) co_await read;
-  co_return copies;
-}
-
-Status check_log_majority(const proto::MailboxRecord& record, const LogCopies& copies) {
-  size_t readable_count = 0;
-  size_t valid_count = 0;
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    if (copies[index].disk_id == 0) continue;
-    ++readable_count;
-    if (is_log_disk_valid(record, index, copies[index].disk_id)) ++valid_count;
-  }
-  if (valid_count >= kShelfMajority) return {};
-  if (valid_count == readable_count) {
-    return make_error(ErrorCode::kUnavailable, "fewer than two log disks are readable");
-  }
-  record_probe("recovery.log_disks_replaced");
-  return make_error(ErrorCode::kDataLoss,
-                    "the disk log may have a gap: only {} of the original log disks can be read; "
-                    "start {} with its journal, or run `pairstore takeover {} --accept-data-loss`",
-                    valid_count, record.current_owner(), record.current_owner());
-}
-
-// Replaces the records of ring after the tail of source with those of source.
-Task<> copy_chain(Clock& clock, const JournalRing& source, JournalRing& ring) {
-  ring.truncate_suffix(source.get_tail());
-  const uint64_t end_offset = std::min(source.get_head().offset, ring.get_offset_limit());
-  // Each step starts at the head, so no unverified part of a record waits in the ring.
-  for (uint64_t offset = ring.get_head().offset; offset < end_offset;
-       offset = ring.get_head().offset) {
-    const ByteSpan bytes =
-        source.get_contiguous_bytes(offset, std::min(end_offset, offset + kScanBytesPerYield));
-    PAIRSTORE_CHECK(ring.store_bytes(offset, bytes));
-    extend_over_records(ring, offset + bytes.size());
-    if (ring.get_head().offset == offset) break;
-    co_await yield_to_event_loop(clock);
-  }
-}
-
-// Extends ring over the parts of the disk log that earlier epochs wrote, as far as it lacks them.
-// Each part ends at a committed position, so any chain that reaches that position is correct.
-Task<Status> merge_earlier_parts(Clock& clock, const Settings& settings, JournalRing& ring,
-                                 ShelfReservation& reservation,
-                                 const proto::MailboxRecord& record) {
-  const auto& starts = record.earlier_disk_log_starts();
-  for (int index = 0; index < starts.size(); ++index) {
-    const JournalPosition start = std::max(decode_position(starts[index]), ring.get_tail());
-    const JournalPosition end =
-        decode_position(index + 1 < starts.size() ? starts[index + 1] : record.disk_log_start());
-    if (end <= start || ring.contains(end) || !ring.contains(start)) continue;
-    LogCopies copies = co_await read_log_disks(clock, settings, ring.get_capacity(), reservation,
-                                               start, end.offset);
-    const auto copy = std::ranges::find_if(
-        copies, [&](const LogCopy& candidate) { return candidate.ring.contains(end); });
-    if (copy == copies.end()) co_return check_log_majority(record, copies);
-    record_probe("recovery.adopted_earlier_disk_log");
-    copy->ring.truncate_suffix(end);
-    co_await copy_chain(clock, copy->ring, ring);
-  }
-  co_return Status();
 }
 
 Task<> scan_from_head(Clock& clock, JournalRing& ring) {
@@ -167,6 +44,50 @@ Task<bool> copy_next_record_from_partner(const NodeContext& node) {
   co_return record&& ring.try_append_copy(*record);
 }
 
+// Returns the positions at which the parts of the disk log start. Each of them is committed.
+std::vector<JournalPosition> list_part_starts(const proto::MailboxRecord& record) {
+  std::vector<JournalPosition> starts;
+  for (const auto& start : record.earlier_disk_log_starts()) {
+    starts.push_back(decode_position(start));
+  }
+  starts.push_back(decode_position(record.disk_log_start()));
+  return starts;
+}
+
+// Returns the newest position up to which the ring is known to hold the right records.
+JournalPosition find_merge_start(const JournalRing& ring, const proto::MailboxRecord& record) {
+  if (const JournalPosition committed = decode_position(record.committed());
+      ring.contains(committed)) {
+    return committed;
+  }
+  JournalPosition merge_start = ring.get_tail();
+  for (const JournalPosition& start : list_part_starts(record)) {
+    if (ring.contains(start)) merge_start = std::max(merge_start, start);
+  }
+  return merge_start;
+}
+
+// Extends the ring from start with the best chain in the two journals and the log disks.
+// targets is as for find_best_chain().
+Task<Status> merge_copies(const NodeContext& node, LogDisks& log_disks, JournalPosition start,
+                          std::vector<JournalPosition> targets) {
+  JournalRing& ring = node.replica.get_ring();
+  JournalCopy local_copy(ring);
+  // The pair link can be slow, so the partner supplies older records only if no other copy does.
+  JournalCopy partner_copy = open_partner_journal(node, targets.front().offset);
+  std::vector<JournalCopy*> copies{&local_copy, &partner_copy};
+  for (LogDisk& disk : log_disks) copies.push_back(&disk.copy);
+
+  MergedChain chain = co_await find_best_chain(node.runtime, copies, start, targets);
+  if (!chain.contains_target.front() && partner_copy.is_reachable()) {
+    partner_copy = open_partner_journal(node, start.offset);
+    chain = co_await find_best_chain(node.runtime, copies, start, targets);
+  }
+  if (!ring.contains(chain.head)) record_probe("recovery.adopted_disk_log");
+  if (chain.extents.size() > 1) record_probe("recovery.merged_copies");
+  co_return co_await adopt_chain(node.runtime, chain, ring);
+}
+
 }  // namespace
 
 Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint) {
@@ -174,11 +95,15 @@ Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint)
   return scan_from_head(clock, ring);
 }
 
+bool has_acknowledged_records(const NodeContext& node) {
+  return node.replica.get_ring().get_head() >= node.replica.journal.get_acknowledged_position();
+}
+
 Task<Status> repair_scanned_journal(const NodeContext& node, const proto::MailboxRecord& record) {
   if (is_mutation_enabled("journal-acknowledged-position")) co_return Status();
   JournalRing& ring = node.replica.get_ring();
   const JournalPosition acknowledged = node.replica.journal.get_acknowledged_position();
-  while (ring.get_head() < acknowledged) {
+  while (!has_acknowledged_records(node)) {
     const Lsn damaged_lsn = ring.get_head().lsn + 1;
     const bool is_repaired = co_await copy_next_record_from_partner(node);
     if (!is_repaired) {
@@ -199,44 +124,43 @@ Task<Status> repair_scanned_journal(const NodeContext& node, const proto::Mailbo
   co_return Status();
 }
 
-Task<Result<JournalPosition>> merge_disk_log(Clock& clock, const Settings& settings,
-                                             JournalRing& ring, ShelfReservation& reservation,
-                                             const proto::MailboxRecord& record,
-                                             std::optional<JournalPosition> fallback) {
-  const Status merged = co_await merge_earlier_parts(clock, settings, ring, reservation, record);
-  if (!merged) co_return forward_error(merged);
+Task<Result<JournalPosition>> merge_journal_copies(const NodeContext& node,
+                                                   ShelfReservation& reservation,
+                                                   const proto::MailboxRecord& record,
+                                                   std::optional<JournalPosition> fallback,
+                                                   bool has_current_id) {
+  const JournalRing& ring = node.replica.get_ring();
   const JournalPosition committed = decode_position(record.committed());
-  JournalPosition log_start = std::max(decode_position(record.disk_log_start()), ring.get_tail());
-  // The records up to a position that the ring contains need not be read.
-  if (ring.contains(committed)) log_start = std::max(log_start, committed);
-  if (!ring.contains(log_start)) {
-    record_probe("recovery.gap_before_disk_log");
-    co_return committed;
-  }
-  const LogCopies copies =
-      co_await read_log_disks(clock, settings, ring.get_capacity(), reservation, log_start,
-                              std::numeric_limits<uint64_t>::max());
-
+  const JournalPosition log_start =
+      std::max(decode_position(record.disk_log_start()), ring.get_tail());
   // A chain without the committed position belongs to an abandoned epoch, however high that is.
-  const auto get_rank = [&](const JournalRing& chain) {
-    const auto reaches_position = [&](const JournalPosition& position) {
-      return chain.contains(std::max(position, log_start));
-    };
-    return std::tuple(reaches_position(committed), fallback && reaches_position(*fallback),
-                      chain.get_head());
-  };
-  const JournalRing& newest = std::ranges::max_element(copies, {}, [&](const LogCopy& copy) {
-                                return get_rank(copy.ring);
-                              })->ring;
-  if (get_rank(newest) > get_rank(ring)) {
-    record_probe("recovery.adopted_disk_log");
-    co_await copy_chain(clock, newest, ring);
+  std::vector<JournalPosition> targets{committed};
+  if (fallback) targets.push_back(std::max(*fallback, log_start));
+  targets.push_back(log_start);
+
+  const JournalPosition start = find_merge_start(ring, record);
+  LogDisks log_disks = co_await open_log_disks(node, reservation, record, start.offset);
+  const Status merged = co_await merge_copies(node, log_disks, start, targets);
+  if (!merged) co_return forward_error(merged);
+  for (const JournalPosition& part_start : list_part_starts(record)) {
+    if (part_start > start && ring.contains(part_start)) {
+      record_probe("recovery.adopted_earlier_disk_log");
+    }
   }
-  if (const Status status = check_log_majority(record, copies); !status)
+
+  if (!ring.contains(log_start)) record_probe("recovery.gap_before_disk_log");
+  if (const Status status = check_log_majority(record, log_disks); !status) {
     co_return forward_error(status);
-  if (!fallback || ring.contains(committed)) co_return committed;
-  record_probe("takeover.uses_fallback");
-  co_return std::max(*fallback, log_start);
+  }
+  const bool uses_fallback = fallback && !ring.contains(committed);
+  if (uses_fallback) record_probe("takeover.uses_fallback");
+  const JournalPosition required = uses_fallback ? std::max(*fallback, log_start) : committed;
+  if (!ring.contains(required) || (has_current_id && has_acknowledged_records(node))) {
+    co_return required;
+  }
+  const Status complete = co_await check_log_tail(node, record, log_disks, required);
+  if (!complete) co_return forward_error(complete);
+  co_return required;
 }
 
 }  // namespace pairstore

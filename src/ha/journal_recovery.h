@@ -12,18 +12,25 @@ namespace pairstore {
 // Resets ring to checkpoint, and extends it over the chain of records in its memory.
 Task<> scan_journal(Clock& clock, JournalRing& ring, JournalPosition checkpoint);
 
+// True if the replica's ring reaches the last record that this journal has acknowledged.
+bool has_acknowledged_records(const NodeContext& node);
+
 // Extends the replica's scanned ring over damaged records, with their copies in the partner's
 // journal. Fails with kDataLoss if it still ends before a record that this journal has
 // acknowledged.
 Task<Status> repair_scanned_journal(const NodeContext& node, const proto::MailboxRecord& record);
 
-// Completes a scanned ring from the disk log, and returns a position such that the ring has every
-// committed record if it contains that position: record.committed(), or fallback if no copy of the
-// journal reaches it. Fails if fewer than two valid log disks could be read, after merging those
-// that could: with kDataLoss if one has been replaced.
-Task<Result<JournalPosition>> merge_disk_log(Clock& clock, const Settings& settings,
-                                             JournalRing& ring, ShelfReservation& reservation,
-                                             const proto::MailboxRecord& record,
-                                             std::optional<JournalPosition> fallback);
+// Completes the replica's scanned ring, record by record, from the rest of its own memory, the log
+// disks and the partner's journal. Returns a position such that the ring has every committed record
+// if it contains that position: record.committed(), or fallback if no chain reaches it.
+// has_current_id says that every committed record was written to this journal.
+//
+// Fails, after merging what could be read, if fewer than two valid log disks answer, and with
+// kDataLoss if a committed record may follow the ring's head.
+Task<Result<JournalPosition>> merge_journal_copies(const NodeContext& node,
+                                                   ShelfReservation& reservation,
+                                                   const proto::MailboxRecord& record,
+                                                   std::optional<JournalPosition> fallback,
+                                                   bool has_current_id);
 
 }  // namespace pairstore

@@ -79,6 +79,8 @@ proto::MailboxRecord make_ownership_record(const proto::MailboxRecord& adopted,
   proto::MailboxRecord record = adopted;
   record.set_current_owner(owner.name);
   record.set_owner_journal_id(owner.journal_id);
+  record.set_takeover_epoch(owner.epoch);
+  record.clear_excluded_log_shelf_mask();
   if (adopted.current_owner() != owner.name) {
     record.set_partner_journal_id(adopted.owner_journal_id());
     record.set_is_giveback_manual(owner.is_giveback_manual);

@@ -167,12 +167,12 @@ Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
   }
 
   record_probe("takeover.reads_disk_log");
-  const Result<JournalPosition> required = co_await merge_disk_log(
-      node.runtime, node.get_settings(), replica.get_ring(), mailbox.get_reservation(), adopted,
-      find_usable_fallback(node, adopted, intact.has_value()));
+  const Result<JournalPosition> required = co_await merge_journal_copies(
+      node, mailbox.get_reservation(), adopted,
+      find_usable_fallback(node, adopted, intact.has_value()), is_current);
   if (required && replica.get_ring().contains(*required)) co_return Status();
   // A current journal stands in for log disks that have been replaced.
-  const bool is_log_redundant = is_current && intact;
+  const bool is_log_redundant = is_current && has_acknowledged_records(node);
   if (!required && (!is_log_redundant || required.error().code != ErrorCode::kDataLoss)) {
     co_return forward_error(required);
   }

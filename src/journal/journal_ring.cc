@@ -10,15 +10,6 @@
 namespace pairstore {
 namespace {
 
-// Returns the CRC of the part of the header that the record's CRC covers.
-uint32_t compute_prefix_crc(const RecordHeader& header) {
-  return compute_crc32c(view_struct_bytes(header).subspan(sizeof(header.crc)));
-}
-
-uint32_t compute_record_crc(const RecordHeader& header, ByteSpan payload, uint32_t prefix_crc) {
-  return header.type == RecordType::kPadding ? prefix_crc : compute_crc32c(payload, prefix_crc);
-}
-
 bool has_sectors(const RecordHeader& header) {
   return header.type == RecordType::kWrite && header.length % kSectorSize == 0;
 }
@@ -167,8 +158,7 @@ void JournalRing::restore_bytes(uint64_t offset, ByteSpan bytes) {
 
 bool JournalRing::can_follow_head(const RecordHeader& header) const {
   const uint64_t record_size = get_record_size(header.get_payload_size());
-  return header.lsn == head_.lsn + 1 && header.previous_crc == head_.crc &&
-         header.epoch >= head_.epoch && record_size <= get_rest_of_lap(head_.offset).size() &&
+  return is_successor(header, head_) && record_size <= get_rest_of_lap(head_.offset).size() &&
          record_size <= get_free_bytes();
 }
 
@@ -233,10 +223,7 @@ JournalRecord JournalRing::make_record(uint64_t offset, const RecordHeader& head
   return {.header = header,
           .payload = get_rest_of_lap(offset).subspan(sizeof(header), payload_size),
           .payload_offset = offset + sizeof(header),
-          .end = {.epoch = header.epoch,
-                  .lsn = header.lsn,
-                  .offset = offset + get_record_size(payload_size),
-                  .crc = header.crc}};
+          .end = get_record_end(header, offset)};
 }
 
 void JournalRing::append_padding(Epoch epoch, uint64_t record_size) {

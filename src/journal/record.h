@@ -60,6 +60,23 @@ struct JournalPosition {
 };
 static_assert(FixedLayout<JournalPosition> && sizeof(JournalPosition) == 32);
 
+// Returns the CRC of the part of the header that the record's CRC covers.
+uint32_t compute_prefix_crc(const RecordHeader& header);
+uint32_t compute_record_crc(const RecordHeader& header, ByteSpan payload, uint32_t prefix_crc);
+
+// True if header links to the record that ends at position. Does not verify header.crc.
+inline bool is_successor(const RecordHeader& header, const JournalPosition& position) {
+  return header.lsn == position.lsn + 1 && header.previous_crc == position.crc &&
+         header.epoch >= position.epoch;
+}
+
+inline JournalPosition get_record_end(const RecordHeader& header, uint64_t header_offset) {
+  return {.epoch = header.epoch,
+          .lsn = header.lsn,
+          .offset = header_offset + get_record_size(header.get_payload_size()),
+          .crc = header.crc};
+}
+
 // A record in a JournalRing. payload is valid until the record is truncated.
 struct JournalRecord {
   RecordHeader header;

@@ -11,11 +11,13 @@ namespace {
 
 constexpr uint32_t kReflectedPolynomial = 0x82F63B78;
 
+constexpr uint32_t shift_by_bit(uint32_t crc) {
+  return (crc >> 1U) ^ ((crc & 1U) * kReflectedPolynomial);
+}
+
 // Returns the CRC register after a sector of zeroes, which is linear in its previous value.
 constexpr uint32_t shift_by_sector(uint32_t crc) {
-  for (size_t bit = 0; bit < kSectorSize * CHAR_BIT; ++bit) {
-    crc = (crc >> 1U) ^ ((crc & 1U) * kReflectedPolynomial);
-  }
+  for (size_t bit = 0; bit < kSectorSize * CHAR_BIT; ++bit) crc = shift_by_bit(crc);
   return crc;
 }
 
@@ -41,6 +43,16 @@ uint32_t append_sector_crc(uint32_t prefix_crc, uint32_t sector_crc) {
     prefix_crc /= table.size();
   }
   return sector_crc;
+}
+
+bool is_single_bit_error(uint32_t actual_crc, uint32_t expected_crc, uint64_t size_bytes) {
+  // The CRC is linear, so the difference depends only on the bit's distance from the end.
+  uint32_t difference = 1;
+  for (uint64_t distance = 0; distance < size_bytes * CHAR_BIT; ++distance) {
+    difference = shift_by_bit(difference);
+    if (difference == (actual_crc ^ expected_crc)) return true;
+  }
+  return false;
 }
 
 }  // namespace pairstore

@@ -8,7 +8,6 @@
 namespace pairstore {
 namespace {
 
-constexpr size_t kMaxOutstandingGroupCount = 2;
 constexpr size_t kMaxWritesPerShelf = 8;
 constexpr Duration kMinLagCheckInterval = std::chrono::milliseconds(10);
 constexpr Duration kHedgeDuration = std::chrono::milliseconds(500);
@@ -57,19 +56,39 @@ void DiskLogWriter::handle_shelf_change(size_t shelf_index) {
   // The shelf may have restarted with another log disk.
   shelf_logs_[shelf_index].durable_offset = 0;
   shelf_logs_[shelf_index].has_failed = true;
+  discard_offsets_[shelf_index] = durable_offset_;
   retry_failed_writes();
+}
+
+std::bitset<kShelfCount> DiskLogWriter::find_absent_shelves(uint64_t offset) const {
+  std::bitset<kShelfCount> shelves;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    shelves[index] =
+        !has_log_disk(index) && (excluded_shelves_[index] || discard_offsets_[index] <= offset);
+  }
+  return shelves;
+}
+
+void DiskLogWriter::set_excluded_shelves(std::bitset<kShelfCount> shelves) {
+  excluded_shelves_ = shelves;
+  send_writes_to_all();
 }
 
 bool DiskLogWriter::is_failing() const {
   size_t working_count = 0;
   for (size_t index = 0; index < kShelfCount; ++index) {
-    if (reservation_.is_voting(index) && !is_failing_[index]) ++working_count;
+    if (has_log_disk(index) && !is_failing_[index]) ++working_count;
   }
   return is_running_ && reservation_.has_voting_majority() && working_count < kShelfMajority;
 }
 
+bool DiskLogWriter::has_log_disk(size_t shelf_index) const {
+  return reservation_.is_voting(shelf_index) && reservation_.get_log_disk_id(shelf_index) != 0;
+}
+
 bool DiskLogWriter::is_writable(size_t shelf_index) const {
-  return !shelf_logs_[shelf_index].has_failed && reservation_.is_voting(shelf_index);
+  return !shelf_logs_[shelf_index].has_failed && has_log_disk(shelf_index) &&
+         !excluded_shelves_[shelf_index];
 }
 
 bool DiskLogWriter::is_spare_needed() const {

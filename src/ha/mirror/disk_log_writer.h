@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 
 #include "journal/journal_ring.h"
@@ -7,6 +8,9 @@
 #include "shelf/client/shelf_reservation.h"
 
 namespace pairstore {
+
+// Recovery relies on this limit to recognize durable groups, so it is part of the log's format.
+inline constexpr size_t kMaxOutstandingGroupCount = 2;
 
 // Copies the journal ring to the log disks, at the same offsets, with durable writes. Each shelf
 // advances at its own speed, so a slow one needs no queue: it catches up from the ring. While two
@@ -33,6 +37,11 @@ class DiskLogWriter {
   void retry_failed_writes();
   void handle_shelf_change(size_t shelf_index);
 
+  // Returns the shelves without a usable log disk on which no record after offset relies.
+  [[nodiscard]] std::bitset<kShelfCount> find_absent_shelves(uint64_t offset) const;
+  // These shelves are not written, even if they return.
+  void set_excluded_shelves(std::bitset<kShelfCount> shelves);
+
  private:
   struct Write {
     uint64_t end_offset;
@@ -52,6 +61,7 @@ class DiskLogWriter {
     bool has_failed = false;  // writes is void, and no write may start until none is pending.
   };
 
+  [[nodiscard]] bool has_log_disk(size_t shelf_index) const;
   [[nodiscard]] bool is_writable(size_t shelf_index) const;
   [[nodiscard]] bool is_spare_needed() const;
   void check_for_lagging_shelf();
@@ -73,6 +83,9 @@ class DiskLogWriter {
   std::deque<uint64_t> group_end_offsets_;  // After durable_offset_.
   std::array<ShelfLog, kShelfCount> shelf_logs_;
   std::array<bool, kShelfCount> is_failing_{};  // The last write failed, which has been logged.
+  // By shelf: durable_offset_ when its acknowledgements were last discarded.
+  std::array<uint64_t, kShelfCount> discard_offsets_{};
+  std::bitset<kShelfCount> excluded_shelves_;
   size_t spare_shelf_index_;
   std::optional<TimePoint> hedge_end_time_;  // Until then, the spare is written too.
   // The fastest shelf's offset at the last check. A majority should have reached it by the next.

@@ -51,7 +51,8 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
       flush_timer_(node.runtime.create_timer([this] { flush_records(); })),
       tick_timer_(node.runtime, node.get_settings().detection.heartbeat_interval,
                   [this] { handle_tick(); }),
-      condition_(node.runtime) {
+      condition_(node.runtime),
+      shelf_condition_(node.runtime) {
   const proto::MailboxRecord& record = mailbox_.get_record();
   is_in_sync_durable_ = is_mirror_required_ = record.mirror_state() == proto::MIRROR_STATE_IN_SYNC;
   if (is_in_sync_durable_) connect_mirror(/*is_continuation=*/true);
@@ -60,6 +61,7 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
     inherited_records_task_ = log_inherited_records();
   }
   flush_timer_->start(Duration::zero());
+  absent_log_disks_task_ = record_absent_log_disks();
   task_ = run_mirror_states();
 }
 
@@ -124,6 +126,35 @@ void Replicator::drop_mirror(std::string_view reason) {
 void Replicator::handle_partner_change() {
   if (const auto alert = node_.partner.get_alert()) drop_mirror(*alert);
   condition_.notify_all();
+}
+
+void Replicator::handle_shelf_change(size_t shelf_index) {
+  disk_log_.handle_shelf_change(shelf_index);
+  shelf_condition_.notify_all();
+}
+
+// Lets a recovery that finds a torn tail proceed without a log disk that was absent before.
+Task<> Replicator::record_absent_log_disks() {
+  const proto::MailboxRecord& record = mailbox_.get_record();
+  const Duration interval = node_.get_settings().detection.heartbeat_interval;
+  co_await sleep_for(node_.runtime, interval);  // The third shelf answers after the majority.
+  while (true) {
+    const std::bitset<kShelfCount> recorded(record.excluded_log_shelf_mask());
+    const std::bitset<kShelfCount> absent =
+        disk_log_.find_absent_shelves(record.committed().offset());
+    if (absent == recorded || feature_level_ < kThirdFeatureLevel) {
+      co_await shelf_condition_.wait(interval);
+      continue;
+    }
+    // A shelf stays excluded for as long as a mailbox majority could show that it is.
+    record_probe("disk_log.exclusion_changed");
+    disk_log_.set_excluded_shelves(recorded | absent);
+    update_record([&](proto::MailboxRecord& changed) {
+      changed.set_excluded_log_shelf_mask(absent.to_ulong());
+    });
+    co_await mailbox_.wait_until_durable();
+    disk_log_.set_excluded_shelves(absent);
+  }
 }
 
 Task<> Replicator::log_inherited_records() {

@@ -39,10 +39,11 @@ class Replicator final : public Replication {
   // Treats the mirror connection as failed, if there is one.
   void drop_mirror(std::string_view reason);
   void handle_partner_change();
-  void handle_shelf_change(size_t shelf_index) { disk_log_.handle_shelf_change(shelf_index); }
+  void handle_shelf_change(size_t shelf_index);
 
  private:
   Task<> log_inherited_records();
+  Task<> record_absent_log_disks();
   Task<> run_mirror_states();
   Task<> resynchronize_mirror();
   Task<> mark_mirror_stale();
@@ -83,7 +84,9 @@ class Replicator final : public Replication {
   std::unique_ptr<Timer> flush_timer_;
   PeriodicTimer tick_timer_;
   Condition condition_;
+  Condition shelf_condition_;
   Task<> inherited_records_task_;
+  Task<> absent_log_disks_task_;
   Task<> task_;
 };
 

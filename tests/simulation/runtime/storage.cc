@@ -124,7 +124,11 @@ class Storage::OpenFile final : public DiskFile {
 
   Status execute_read(Operation& operation) {
     operation.data = file_->read_bytes(operation.offset, operation.length);
-    return storage_.draw_status(path_, storage_.conditions_.read_failure_probability);
+    const DiskConditions& conditions = storage_.conditions_;
+    const bool is_unreadable =
+        operation.offset < conditions.unreadable_end_offset &&
+        operation.offset + operation.length > conditions.unreadable_begin_offset;
+    return storage_.draw_status(path_, is_unreadable ? 1 : conditions.read_failure_probability);
   }
 
   Status execute_write(Operation& operation) {

@@ -16,6 +16,9 @@ struct DiskConditions {
   // Unless 0, the reads and writes of all files first pass one FIFO queue of this rate.
   uint64_t bytes_per_second = 0;
   double read_failure_probability = 0;
+  // Every read that overlaps this range of file offsets fails.
+  uint64_t unreadable_begin_offset = 0;
+  uint64_t unreadable_end_offset = 0;
   // A failed write may have been applied, without being durable.
   double write_failure_probability = 0;
   // Also applies to durable writes. A failed sync loses unsynced writes of its file.

@@ -8,14 +8,6 @@ namespace {
 // Long enough for a scrub of the whole ring, so that no damage is left for the next round.
 constexpr Duration kJournalScrubDuration = std::chrono::seconds(1);
 
-uint64_t find_checkpoint_offset(SimulatedCluster& cluster) {
-  uint64_t offset = 0;
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    offset = std::max(offset, read_stored_record(cluster.get_shelf(index)).checkpoint().offset());
-  }
-  return offset;
-}
-
 // Flips bits after the checkpoint, where the live records are, throughout the fault.
 Task<> flip_journal_bits(Fault fault) {
   if (!fault.damage.try_flip_journal_bits(fault.controller_index)) co_return;
@@ -27,7 +19,7 @@ Task<> flip_journal_bits(Fault fault) {
     const uint64_t live_size = std::max({controller.get_status().journal_used_bytes(),
                                          fault.get_partner().get_status().journal_used_bytes(),
                                          random.choose_value({kKiB, kKiB, 256 * kKiB})});
-    const uint64_t checkpoint_offset = find_checkpoint_offset(cluster);
+    const uint64_t checkpoint_offset = read_newest_record(cluster).checkpoint().offset();
     for (int count = random.choose_value({1, 4, 32}); count > 0; --count) {
       flip_journal_bit(cluster, fault.controller_index,
                        checkpoint_offset + random.draw_below(live_size),

@@ -2,10 +2,13 @@
 #include "manager/admin/admin_client.h"
 #include "shelf/server/shelf_disk.h"
 #include "simulation/simulator/fault.h"
+#include "simulation/simulator/log_damage.h"
 #include "simulation/simulator/stored_records.h"
 
 namespace pairstore::simulation {
 namespace {
+
+constexpr double kLogDamageProbability = 0.3;  // At a power loss of a shelf.
 
 Task<> power_off_controller(Fault fault) {
   if (!fault.damage.try_damage_journal(fault.controller_index)) co_return;
@@ -38,6 +41,10 @@ Task<> roll_back_journal(Fault fault) {
 
 Task<> power_off_shelf(Fault fault) {
   fault.get_shelf().power_off();
+  if (fault.context.random.draw_bool(kLogDamageProbability) &&
+      fault.damage.try_damage_shelf(fault.shelf_index)) {
+    damage_log_disk(fault.context, fault.shelf_index);
+  }
   co_await fault.wait_until_end();
   fault.get_shelf().power_on();
 }

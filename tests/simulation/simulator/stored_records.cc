@@ -1,5 +1,6 @@
 #include "simulation/simulator/stored_records.h"
 
+#include "ha/mailbox/mailbox_quorum.h"
 #include "protocol/frame.h"
 #include "shelf/server/disk_set.h"
 
@@ -12,6 +13,15 @@ proto::MailboxRecord read_stored_record(SimulatedShelf& shelf) {
       shelf.get_storage().get_file(path).read_bytes(kDiskLabelSize, kMailboxDiskSize);
   const auto value = SlotPair(kMailboxMagic, kMailboxSlotSize).load_value(slots);
   return parse_message<proto::MailboxRecord>(value.value().value_or(ByteSpan())).value();
+}
+
+proto::MailboxRecord read_newest_record(SimulatedCluster& cluster) {
+  proto::MailboxRecord newest;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    proto::MailboxRecord record = read_stored_record(cluster.get_shelf(index));
+    if (get_record_version(record) > get_record_version(newest)) newest = std::move(record);
+  }
+  return newest;
 }
 
 std::string describe_record(const proto::MailboxRecord& record) {

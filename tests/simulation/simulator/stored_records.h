@@ -8,6 +8,9 @@ namespace pairstore::simulation {
 // Returns an empty record if the shelf has none.
 proto::MailboxRecord read_stored_record(SimulatedShelf& shelf);
 
+// Returns the newest record on any shelf.
+proto::MailboxRecord read_newest_record(SimulatedCluster& cluster);
+
 std::string describe_record(const proto::MailboxRecord& record);
 
 // True if both other shelves record that this one has acknowledged a newer record than old_record.

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "journal/journal_ring.h"
+#include "journal/sector_checksum.h"
 
 namespace pairstore {
 namespace {
@@ -25,6 +26,18 @@ class JournalChecksumTest : public testing::Test {
   JournalRecord command{};
   JournalRecord write{};
 };
+
+TEST_F(JournalChecksumTest, AFlippedBitIsToldFromAMissingSector) {
+  const uint32_t expected_crc = compute_crc32c(data);
+  for (const size_t bit : {size_t{0}, size_t{7}, size_t{12345}, (data.size() * CHAR_BIT) - 1}) {
+    Bytes flipped = data;
+    flipped[bit / CHAR_BIT] ^= std::byte{1} << (bit % CHAR_BIT);
+    EXPECT_TRUE(is_single_bit_error(compute_crc32c(flipped), expected_crc, data.size())) << bit;
+  }
+  EXPECT_FALSE(is_single_bit_error(expected_crc, expected_crc, data.size()));
+  std::fill_n(data.begin(), kSectorSize, std::byte{0});
+  EXPECT_FALSE(is_single_bit_error(compute_crc32c(data), expected_crc, data.size()));
+}
 
 TEST_F(JournalChecksumTest, RecordAndBlockChecksumsAreThoseOfTheirBytes) {
   const ByteSpan covered = ByteSpan(memory).subspan(command.end.offset + sizeof(uint32_t),

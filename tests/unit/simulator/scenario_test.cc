@@ -170,16 +170,31 @@ TEST(ScenarioTest, CompetingSlowTakeoversDoNotLivelock) {
   });
 }
 
+void lose_owner_journal_with_stale_mirror(Scenario& scenario) {
+  scenario.cluster.set_pair_link_cut(true);
+  // Without a checkpoint, only the partner has the records before the disk log.
+  scenario.set_checkpoints_blocked(true);
+  scenario.world.run_for(3s);
+  scenario.erase_journal(0);
+  scenario.set_checkpoints_blocked(false);
+  scenario.world.run_for(5s);
+  EXPECT_EQ(scenario.cluster.find_owner(), std::nullopt);
+}
+
 TEST(ScenarioTest, AStaleMirrorStaysOfflineAndTheDiskLogRecoversEveryWrite) {
-  expect_pass_with_probe("simulator.recovered_from_disk_log", [](Scenario& scenario) {
-    scenario.cluster.set_pair_link_cut(true);
-    // Without a checkpoint, only the partner has the records before the disk log.
-    scenario.set_checkpoints_blocked(true);
-    scenario.world.run_for(3s);
-    scenario.erase_journal(0);
-    scenario.set_checkpoints_blocked(false);
-    scenario.world.run_for(5s);
-    EXPECT_EQ(scenario.cluster.find_owner(), std::nullopt);
+  expect_pass_with_probe("recovery.adopted_disk_log", [](Scenario& scenario) {
+    lose_owner_journal_with_stale_mirror(scenario);
+    EXPECT_TRUE(scenario.world.run_task(scenario.cluster.take_over_from_disk_log(1)));
+  });
+}
+
+TEST(ScenarioTest, AnOwnerWithoutItsJournalRecoversFromTheStaleMirrorAndTheDiskLog) {
+  expect_pass_with_probe("recovery.merged_copies", [](Scenario& scenario) {
+    lose_owner_journal_with_stale_mirror(scenario);
+    scenario.network.restore_all_links();
+    scenario.owner.power_on();
+    EXPECT_TRUE(
+        scenario.cluster.poll_until([&] { return scenario.cluster.find_owner() == 0; }, 15s));
   });
 }
 

@@ -1,0 +1,170 @@
+#include "ha/recovery/journal_copy.h"
+
+#include <algorithm>
+
+#include "ha/mailbox/mailbox_quorum.h"
+#include "ha/mirror/journal_read_service.h"
+#include "ha/mirror/mirror_protocol.h"
+#include "runtime/condition.h"
+
+namespace pairstore {
+namespace {
+
+constexpr uint64_t kFirstReadSize = 64 * kKiB;
+constexpr uint64_t kMaxReadSize = std::min<uint64_t>(kMaxDiskTransferSize, kMaxJournalReadSize);
+constexpr Duration kVotePollInterval = std::chrono::milliseconds(1);
+
+Task<Status> read_log_disk(ShelfReservation& reservation, size_t shelf_index, uint64_t disk_id,
+                           uint64_t capacity, uint64_t offset, MutableByteSpan destination) {
+  if (reservation.get_log_disk_id(shelf_index) != disk_id) {
+    co_return make_error(ErrorCode::kUnavailable, "shelf {} has lost its log disk", shelf_index);
+  }
+  const ShelfRequest request{.offset = offset % capacity,
+                             .length = static_cast<uint32_t>(destination.size()),
+                             .disk_index = kLogDiskIndex,
+                             .opcode = ShelfOpcode::kRead};
+  Completion<Result<ByteSpan>> completion;
+  reservation.send_request(shelf_index, request, {}, completion.make_callback());
+  const Result<ByteSpan> bytes = co_await completion;
+  if (!bytes) co_return forward_error(bytes);
+  if (bytes->size() != destination.size()) {
+    co_return make_error(ErrorCode::kProtocolError,
+                         "a log disk read returned {} bytes, expected {}", bytes->size(),
+                         destination.size());
+  }
+  copy_into(destination, *bytes);
+  co_return Status();
+}
+
+Task<Status> read_partner_blocks(const NodeContext& node, uint64_t offset,
+                                 MutableByteSpan destination) {
+  const Result<Bytes> bytes = co_await read_partner_journal(
+      node.runtime, node.get_settings(), node.partner, offset, destination.size());
+  if (!bytes) co_return forward_error(bytes);
+  copy_into(destination, *bytes);
+  co_return Status();
+}
+
+}  // namespace
+
+JournalCopy::JournalCopy(const JournalRing& ring)
+    : ring_(&ring),
+      begin_offset_(ring.get_tail().offset),
+      loaded_end_offset_(ring.get_offset_limit()) {}
+
+JournalCopy::JournalCopy(const JournalRing& ring, uint64_t begin_offset, Reader reader)
+    : ring_(&ring),
+      buffer_(std::make_unique<UninitializedBytes>(ring.get_capacity())),
+      reader_(std::move(reader)),
+      begin_offset_(align_down(begin_offset, kBlockSize)),
+      loaded_end_offset_(begin_offset_) {}
+
+bool JournalCopy::needs_load(uint64_t end_offset) const {
+  return reader_ && loaded_end_offset_ < std::min(end_offset, ring_->get_offset_limit());
+}
+
+Task<> JournalCopy::load_bytes(uint64_t end_offset) {
+  while (needs_load(end_offset)) {
+    const uint64_t offset = loaded_end_offset_;
+    const uint64_t max_size = offset == begin_offset_ ? kFirstReadSize : kMaxReadSize;
+    const uint64_t size =
+        ring_->get_contiguous_bytes(offset, std::min(offset + max_size, ring_->get_offset_limit()))
+            .size();
+    co_await read_blocks(offset,
+                         buffer_->get_bytes().subspan(offset % ring_->get_capacity(), size));
+    if (reader_) loaded_end_offset_ += size;
+  }
+}
+
+// One bad sector fails a whole read, so a failed read is repeated block by block.
+Task<> JournalCopy::read_blocks(uint64_t offset, MutableByteSpan destination) {
+  if (!reader_) co_return;
+  const Status status = co_await reader_(offset, destination);
+  if (status) co_return;
+  if (status.error().code != ErrorCode::kIoError) {
+    reader_ = nullptr;
+  } else if (destination.size() == kBlockSize) {
+    unreadable_block_offsets_.insert(offset);
+  } else {
+    std::vector<Task<>> reads;
+    for (uint64_t start = 0; start < destination.size(); start += kBlockSize) {
+      reads.push_back(read_blocks(offset + start, destination.subspan(start, kBlockSize)));
+    }
+    for (const Task<>& read : reads) co_await read;
+  }
+}
+
+std::optional<ByteSpan> JournalCopy::find_bytes(uint64_t offset, uint64_t size) const {
+  const ByteSpan ring_bytes = ring_->get_contiguous_bytes(offset, offset + size);
+  if (offset < begin_offset_ || offset + size > loaded_end_offset_ || ring_bytes.size() != size ||
+      has_unreadable_block(offset, offset + size)) {
+    return std::nullopt;
+  }
+  if (is_local()) return ring_bytes;
+  return buffer_->get_bytes().subspan(offset % ring_->get_capacity(), size);
+}
+
+std::optional<RecordHeader> JournalCopy::find_header(uint64_t offset) const {
+  std::optional<ByteSpan> bytes = find_bytes(offset, sizeof(RecordHeader));
+  return bytes ? consume_struct<RecordHeader>(*bytes) : std::nullopt;
+}
+
+std::optional<uint32_t> JournalCopy::compute_crc(const RecordHeader& header,
+                                                 uint64_t offset) const {
+  const uint32_t payload_size = header.get_payload_size();
+  const std::optional<ByteSpan> bytes = find_bytes(offset, get_record_size(payload_size));
+  if (!bytes) return std::nullopt;
+  return compute_record_crc(header, bytes->subspan(sizeof(header), payload_size),
+                            compute_prefix_crc(header));
+}
+
+bool JournalCopy::has_unreadable_block(uint64_t begin_offset, uint64_t end_offset) const {
+  const auto block = unreadable_block_offsets_.lower_bound(align_down(begin_offset, kBlockSize));
+  return block != unreadable_block_offsets_.end() && *block < end_offset;
+}
+
+Task<> load_copies(std::span<JournalCopy* const> copies, uint64_t end_offset) {
+  std::vector<Task<>> loads;
+  for (JournalCopy* copy : copies) {
+    if (copy->needs_load(end_offset)) loads.push_back(copy->load_bytes(end_offset));
+  }
+  for (const Task<>& load : loads) co_await load;
+}
+
+Task<LogDisks> open_log_disks(const NodeContext& node, ShelfReservation& reservation,
+                              const proto::MailboxRecord& record, uint64_t begin_offset) {
+  // The third shelf answers a moment after the majority.
+  const TimePoint deadline =
+      node.runtime.get_time() + node.get_settings().detection.heartbeat_interval;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    while (!reservation.get_shelf_state(index) && node.runtime.get_time() < deadline) {
+      co_await sleep_for(node.runtime, kVotePollInterval);
+    }
+  }
+  const JournalRing& ring = node.replica.get_ring();
+  LogDisks disks;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    const uint64_t disk_id = reservation.get_log_disk_id(index);
+    JournalCopy::Reader reader;
+    if (disk_id != 0) {
+      reader = std::bind_front(read_log_disk, std::ref(reservation), index, disk_id,
+                               ring.get_capacity());
+    }
+    disks.push_back(
+        {.copy = JournalCopy(ring, begin_offset, std::move(reader)),
+         .is_valid = reservation.is_voting(index) && is_log_disk_valid(record, index, disk_id)});
+  }
+  co_return disks;
+}
+
+JournalCopy open_partner_journal(const NodeContext& node, uint64_t begin_offset) {
+  // A controller that has accepted the mailbox has checked that its journal belongs to this pool.
+  const std::optional<proto::PeerStatus>& partner = node.partner.get_status();
+  JournalCopy::Reader reader;
+  if (partner && (partner->has_mailbox() || partner->role() != proto::PeerStatus::ROLE_STANDBY)) {
+    reader = std::bind_front(read_partner_blocks, std::cref(node));
+  }
+  return {node.replica.get_ring(), begin_offset, std::move(reader)};
+}
+
+}  // namespace pairstore

@@ -1,0 +1,206 @@
+// A committed record was durable on two log disks. If no copy of it is intact, what remains of it
+// and of its successors shows which disks may have held it. docs/takeover.md lists the cases.
+#include "ha/recovery/log_tail.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "base/test_hooks.h"
+#include "ha/mirror/disk_log_writer.h"
+#include "journal/position_encoding.h"
+#include "journal/sector_checksum.h"
+
+namespace pairstore {
+namespace {
+
+// The search for record headers ends this far after the head, or after the last one found.
+constexpr uint64_t kMaxDamagedRangeSize = 4 * kMiB;
+
+// Which headers can belong to a committed record that the chain lacks.
+struct TailBounds {
+  JournalPosition required;
+  JournalPosition head;
+  Epoch min_epoch;
+  Epoch max_epoch;
+  Epoch takeover_epoch;
+  uint64_t capacity;
+  uint64_t offset_limit;
+};
+
+// What one log disk holds beyond the chain.
+struct LogTail {
+  bool has_later_records = false;
+  bool is_unreadable = false;
+  bool has_flipped_bit = false;          // The next record was written completely.
+  std::set<uint64_t> group_end_offsets;  // Of groups of the last owner.
+};
+
+bool is_later_record(const RecordHeader& header, uint64_t offset, const TailBounds& bounds) {
+  const bool has_valid_epoch = header.epoch >= bounds.min_epoch && header.epoch <= bounds.max_epoch;
+  if (offset == bounds.head.offset) {
+    // The next header is recognized with one of its three links damaged.
+    const std::array links{has_valid_epoch, header.lsn == bounds.head.lsn + 1,
+                           header.previous_crc == bounds.head.crc};
+    if (std::ranges::count(links, true) >= 2) return true;
+  }
+  const Lsn max_lsn =
+      bounds.required.lsn + 1 + ((offset - bounds.required.offset) / kRecordAlignment);
+  return has_valid_epoch && header.lsn > bounds.required.lsn && header.lsn <= max_lsn &&
+         std::tie(header.epoch, header.lsn) > std::tie(bounds.head.epoch, bounds.head.lsn) &&
+         header.type >= RecordType::kPadding && header.type <= RecordType::kCommandResult;
+}
+
+// Padding ends a group, unless it fills the end of a lap. An earlier owner's groups do not count,
+// because the last takeover can have discarded them although they were durable.
+bool is_group_end(const RecordHeader& header, uint64_t end_offset, const TailBounds& bounds) {
+  return header.type == RecordType::kPadding && header.crc == compute_prefix_crc(header) &&
+         header.epoch >= bounds.takeover_epoch && end_offset % bounds.capacity != 0;
+}
+
+// True if the successor of head is wrong in exactly one bit. A torn write lacks whole sectors.
+bool has_flipped_bit(const JournalCopy& copy, const JournalPosition& head) {
+  const std::optional<RecordHeader> header = copy.find_header(head.offset);
+  if (!header) return false;
+  for (size_t bit = 0; bit < sizeof(RecordHeader) * CHAR_BIT; ++bit) {
+    auto bytes = std::bit_cast<std::array<std::byte, sizeof(RecordHeader)>>(*header);
+    bytes[bit / CHAR_BIT] ^= std::byte{1} << (bit % CHAR_BIT);
+    const auto corrected = std::bit_cast<RecordHeader>(bytes);
+    if (is_successor(corrected, head) &&
+        copy.compute_crc(corrected, head.offset) == corrected.crc) {
+      return true;
+    }
+  }
+  if (!is_successor(*header, head)) return false;
+  const std::optional<uint32_t> crc = copy.compute_crc(*header, head.offset);
+  return crc && is_single_bit_error(*crc, header->crc, header->get_payload_size());
+}
+
+Task<LogTail> scan_log_tail(JournalCopy& copy, const TailBounds& bounds) {
+  LogTail tail;
+  uint64_t end_offset = bounds.head.offset + kMaxDamagedRangeSize;
+  for (uint64_t offset = bounds.required.offset;
+       offset < std::min(end_offset, bounds.offset_limit) &&
+       tail.group_end_offsets.size() <= kMaxOutstandingGroupCount;
+       offset += kRecordAlignment) {
+    if (copy.needs_load(offset + sizeof(RecordHeader))) {
+      co_await copy.load_bytes(offset + sizeof(RecordHeader));
+    }
+    const std::optional<RecordHeader> header = copy.find_header(offset);
+    if (!header || !is_later_record(*header, offset, bounds)) continue;
+    tail.has_later_records = true;
+    end_offset = std::max(end_offset, offset + kMaxDamagedRangeSize);
+    const uint64_t record_end_offset = get_record_end(*header, offset).offset;
+    if (is_group_end(*header, record_end_offset, bounds)) {
+      tail.group_end_offsets.insert(record_end_offset);
+    }
+  }
+  tail.has_flipped_bit = tail.has_later_records && has_flipped_bit(copy, bounds.head);
+  // The last owner's first record replaces any record of an earlier epoch after required.
+  const uint64_t first_offset =
+      bounds.head.epoch < bounds.takeover_epoch ? bounds.required.offset : bounds.head.offset;
+  tail.is_unreadable =
+      !copy.is_reachable() ||
+      copy.has_unreadable_block(first_offset, tail.has_later_records
+                                                  ? end_offset
+                                                  : bounds.head.offset + sizeof(RecordHeader));
+  co_return tail;
+}
+
+// An owner's journal header has the exact committed position, for the owner's own records.
+bool has_committed_later_record(const NodeContext& node, const proto::MailboxRecord& record) {
+  const JournalPosition acknowledged = node.replica.journal.get_acknowledged_position();
+  return record.current_owner() == node.get_name() && record.takeover_epoch() != 0 &&
+         acknowledged.epoch >= record.takeover_epoch() &&
+         acknowledged > node.replica.get_ring().get_head();
+}
+
+}  // namespace
+
+Status check_log_majority(const proto::MailboxRecord& record, const LogDisks& disks) {
+  size_t reachable_count = 0;
+  size_t valid_count = 0;
+  for (const LogDisk& disk : disks) {
+    if (!disk.copy.is_reachable()) continue;
+    ++reachable_count;
+    if (disk.is_valid) ++valid_count;
+  }
+  if (valid_count >= kShelfMajority) return {};
+  if (valid_count == reachable_count) {
+    return make_error(ErrorCode::kUnavailable, "fewer than two log disks are readable");
+  }
+  record_probe("recovery.log_disks_replaced");
+  return make_error(ErrorCode::kDataLoss,
+                    "the disk log may have a gap: only {} of the original log disks can be read; "
+                    "start {} with its journal, or run `pairstore takeover {} --accept-data-loss`",
+                    valid_count, record.current_owner(), record.current_owner());
+}
+
+Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord& record,
+                            LogDisks& disks, JournalPosition required) {
+  if (is_mutation_enabled("log-tail-check")) co_return Status();
+  const JournalRing& ring = node.replica.get_ring();
+  // Earlier owners have committed nothing after the committed position that a takeover writes.
+  const bool uses_fallback = required != decode_position(record.committed());
+  const TailBounds bounds{.required = required,
+                          .head = ring.get_head(),
+                          .min_epoch = std::max({Epoch{1}, required.epoch,
+                                                 uses_fallback ? 0 : record.takeover_epoch()}),
+                          .max_epoch = record.epoch(),
+                          .takeover_epoch = record.takeover_epoch(),
+                          .capacity = ring.get_capacity(),
+                          .offset_limit = ring.get_offset_limit()};
+  std::vector<Task<LogTail>> scans;
+  for (LogDisk& disk : disks) scans.push_back(scan_log_tail(disk.copy, bounds));
+
+  const std::bitset<kShelfCount> excluded_shelves(uses_fallback ? 0
+                                                                : record.excluded_log_shelf_mask());
+  std::set<uint64_t> group_end_offsets;
+  std::vector<std::string> unreadable_shelf_names;
+  size_t possible_copy_count = 0;
+  size_t flipped_copy_count = 0;
+  size_t replaced_disk_count = 0;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    LogTail tail = co_await scans[index];
+    group_end_offsets.merge(tail.group_end_offsets);
+    if (excluded_shelves[index]) continue;
+    if (tail.is_unreadable) unreadable_shelf_names.push_back(node.shelves[index]->get_name());
+    if (tail.is_unreadable || tail.has_later_records || !disks[index].is_valid) {
+      ++possible_copy_count;
+    }
+    if (tail.has_flipped_bit) {
+      ++flipped_copy_count;
+    } else if (!disks[index].is_valid) {
+      ++replaced_disk_count;
+    }
+  }
+
+  const Lsn next_lsn = bounds.head.lsn + 1;
+  if (possible_copy_count >= kShelfMajority && !unreadable_shelf_names.empty()) {
+    record_probe("recovery.waits_for_log_disk");
+    co_return make_error(
+        ErrorCode::kDataLoss,
+        "the disk log is damaged or torn at LSN {0}, and an intact copy may be on the log disk of "
+        "{1}, which {2} cannot read; start {1} or repair that disk, or if it is lost, run "
+        "`pairstore takeover {3} --accept-data-loss`",
+        next_lsn, fmt::join(unreadable_shelf_names, " or "), node.get_name(),
+        record.current_owner());
+  }
+  // The owner ends a group only while fewer than kMaxOutstandingGroupCount others are not durable.
+  const bool has_durable_group = group_end_offsets.size() > kMaxOutstandingGroupCount;
+  if (has_durable_group || flipped_copy_count + replaced_disk_count >= kShelfMajority ||
+      has_committed_later_record(node, record)) {
+    record_probe("recovery.log_damaged");
+    co_return make_error(
+        ErrorCode::kDataLoss,
+        "the disk log is damaged at LSN {0}, and {1} reaches "
+        "no intact copy; start {2} and every shelf, or run `pairstore takeover {3} "
+        "--accept-data-loss`",
+        next_lsn, node.get_name(), node.get_partner_name(), record.current_owner());
+  }
+  if (possible_copy_count > unreadable_shelf_names.size()) record_probe("recovery.torn_tail");
+  co_return Status();
+}
+
+}  // namespace pairstore

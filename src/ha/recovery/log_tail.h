@@ -1,0 +1,17 @@
+// Decides whether the end of a merged chain is the end of the committed records.
+#pragma once
+
+#include "ha/recovery/journal_copy.h"
+
+namespace pairstore {
+
+// Fails unless two valid log disks are reachable: with kDataLoss if one has been replaced.
+Status check_log_majority(const proto::MailboxRecord& record, const LogDisks& disks);
+
+// Fails with kDataLoss if a committed record follows the head of the replica's ring, or if one may
+// and a log disk that cannot be read could hold it. The ring contains required, the newest position
+// that the mailbox shows to be committed.
+Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord& record,
+                            LogDisks& disks, JournalPosition required);
+
+}  // namespace pairstore

@@ -1,0 +1,384 @@
+// Recovery after a power loss of every machine, with chosen bytes of chosen copies damaged.
+#include <gmock/gmock.h>
+
+#include "base/test_hooks.h"
+#include "shelf/server/shelf_disk.h"
+#include "simulation/simulator/stored_records.h"
+
+namespace pairstore::simulation {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+constexpr size_t kLoggedWriteCount = 12;
+constexpr size_t kLastWriteIndex = kLoggedWriteCount - 1;
+// Each write is a group of two blocks: its header, its payload and a padding record.
+constexpr uint64_t kGroupSize = 2 * kBlockSize;
+
+enum class LogDamage : uint8_t {
+  kPayloadBit,
+  kLsnBit,
+  kLengthBit,
+  kHeaderSector,
+  kTornSector,  // As if the sector had never been written.
+  kUnreadableBlock,
+  kGroup,
+};
+
+struct JournalFile {
+  Storage& storage;
+  std::string path;
+  uint64_t ring_offset;
+
+  [[nodiscard]] SimulatedFile& get_file() const { return storage.get_file(path); }
+};
+
+class LoggedPair {
+ public:
+  explicit LoggedPair(Mutation mutation = kNoMutation) {
+    get_test_hooks().probe_counts.clear();
+    get_test_hooks().mutation = mutation;
+    EXPECT_TRUE(cluster.wait_until_healthy());
+    EXPECT_TRUE(world.run_task(client.open_session()));
+    volume_id = world.run_task(create_volume(client, "volume", kMiB)).value();
+    world.run_for(1s);
+  }
+  LoggedPair(const LoggedPair&) = delete;
+  LoggedPair& operator=(const LoggedPair&) = delete;
+  ~LoggedPair() { get_test_hooks().mutation = kNoMutation; }
+
+  static ClusterOptions make_options() {
+    ClusterOptions options;
+    options.config.settings.checkpoint.interval = std::chrono::hours(1);
+    options.config.settings.giveback.automatic = false;
+    options.config.settings.journal.sync = true;
+    return options;
+  }
+
+  // Acknowledges the writes and cuts all power. Each journal keeps its pages, but not its ID.
+  void write_and_cut_power(bool is_mailbox_current = false) {
+    write_block(kLoggedWriteCount, draw_bytes(kBlockSize));
+    const uint64_t version = read_newest_record(cluster).version();
+    ASSERT_TRUE(
+        cluster.poll_until([&] { return read_newest_record(cluster).version() > version; }));
+    world.run_for(5ms);
+    data = draw_bytes(kLoggedWriteCount * kBlockSize);
+    for (size_t index = 0; index < kLoggedWriteCount; ++index) write_block(index, get_block(index));
+    if (is_mailbox_current) world.run_for(1s);
+    for (size_t index = 0; index < kControllerCount; ++index) {
+      SimulatedController& controller = cluster.get_controller(index);
+      const StorageSnapshot files = controller.get_machine().get_storage().take_snapshot();
+      controller.power_off();
+      controller.get_machine().get_storage().restore_snapshot(files);
+    }
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      cluster.get_shelf(index).power_off();
+      if (const auto offset = find_payload(get_log(index), kLastWriteIndex)) {
+        holders.push_back(index);
+        first_offset = *offset - sizeof(RecordHeader) - (kLastWriteIndex * kGroupSize);
+      } else {
+        spare = index;
+      }
+    }
+    ASSERT_EQ(holders.size(), kShelfMajority);
+    ASSERT_EQ(read_newest_record(cluster).committed().offset(),
+              first_offset + (is_mailbox_current ? kLoggedWriteCount * kGroupSize : 0));
+  }
+
+  JournalFile get_log(size_t shelf_index) {
+    SimulatedShelf& shelf = cluster.get_shelf(shelf_index);
+    return {shelf.get_storage(), shelf.get_disk_path("log"), kDiskLabelSize};
+  }
+
+  JournalFile get_journal(size_t controller_index) {
+    return {cluster.get_controller(controller_index).get_machine().get_storage(),
+            cluster.get_pool().get_pair().controllers[controller_index].directory + "/journal",
+            kBlockSize};
+  }
+
+  void erase_journal(size_t controller_index) {
+    get_journal(controller_index).storage.remove_all_files();
+  }
+
+  void erase_journals() {
+    for (size_t index = 0; index < kControllerCount; ++index) erase_journal(index);
+  }
+
+  void damage_write(const JournalFile& copy, size_t write_index, LogDamage damage) const {
+    SimulatedFile& file = copy.get_file();
+    const uint64_t offset = copy.ring_offset + first_offset + (write_index * kGroupSize);
+    const auto flip_bit = [&](uint64_t byte_index) {
+      Bytes bytes = file.read_bytes(offset + byte_index, 1);
+      bytes[0] ^= std::byte{4};
+      file.overwrite_bytes(offset + byte_index, bytes);
+    };
+    switch (damage) {
+      case LogDamage::kPayloadBit:
+        return flip_bit(1000);
+      case LogDamage::kLsnBit:
+        return flip_bit(offsetof(RecordHeader, lsn));
+      case LogDamage::kLengthBit:
+        return flip_bit(offsetof(RecordHeader, length) + 3);
+      case LogDamage::kHeaderSector:
+        return file.corrupt_bytes(offset, kSectorSize);
+      case LogDamage::kTornSector:
+        return file.overwrite_bytes(offset + kSectorSize, Bytes(kSectorSize));
+      case LogDamage::kUnreadableBlock:
+        copy.storage.get_conditions() = {.unreadable_begin_offset = offset,
+                                         .unreadable_end_offset = offset + kBlockSize,
+                                         .failing_path_substring = copy.path};
+        return;
+      case LogDamage::kGroup:
+        return file.overwrite_bytes(offset, Bytes(kGroupSize));
+    }
+  }
+
+  void start_shelves(std::optional<size_t> absent_index = std::nullopt) {
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      if (index != absent_index) cluster.get_shelf(index).power_on();
+    }
+  }
+
+  bool wait_for_owner() {
+    return cluster.poll_until([this] { return cluster.find_owner().has_value(); }, 5s);
+  }
+
+  // Returns the number of writes before the first one that does not read back.
+  size_t count_readable_writes() {
+    if (!wait_for_owner()) return 0;
+    // The writer would refuse a pool that lacks its writes.
+    PoolClient& reader = cluster.add_client("reader");
+    EXPECT_TRUE(world.run_task(reader.open_session()));
+    const Bytes bytes = world.run_task(read_volume(reader, volume_id, 0, data.size())).value();
+    return (std::ranges::mismatch(bytes, data).in1 - bytes.begin()) / kBlockSize;
+  }
+
+  void expect_wait(const std::string& obstacle) {
+    EXPECT_FALSE(wait_for_owner());
+    EXPECT_THAT(owner.get_status().takeover_obstacle(), testing::HasSubstr(obstacle));
+  }
+
+  void expect_wait_for_shelf(size_t shelf_index) {
+    expect_wait("an intact copy may be on the log disk of " +
+                cluster.get_shelf(shelf_index).get_name());
+  }
+
+  SimulatedCluster cluster{make_options()};
+  World& world = cluster.get_world();
+  SimulatedController& owner = cluster.get_controller(0);
+  SimulatedController& partner = cluster.get_controller(1);
+  std::vector<size_t> holders;  // The indexes of the shelves whose log disks have the writes.
+  size_t spare = 0;
+
+ private:
+  Bytes draw_bytes(size_t size) {
+    Bytes bytes(size);
+    for (std::byte& value : bytes) {
+      value = static_cast<std::byte>(1 + world.get_random().draw_below(255));
+    }
+    return bytes;
+  }
+
+  [[nodiscard]] Bytes get_block(size_t index) const {
+    return copy_bytes(ByteSpan(data).subspan(index * kBlockSize, kBlockSize));
+  }
+
+  void write_block(size_t index, const Bytes& bytes) {
+    ASSERT_TRUE(world.run_task(write_volume(client, volume_id, index * kBlockSize, bytes)));
+  }
+
+  [[nodiscard]] std::optional<uint64_t> find_payload(const JournalFile& copy,
+                                                     size_t write_index) const {
+    const Bytes ring = copy.get_file().read_bytes(copy.ring_offset, kMiB);
+    const auto payload = std::ranges::search(ring, get_block(write_index));
+    if (payload.empty()) return std::nullopt;
+    return payload.begin() - ring.begin();
+  }
+
+  PoolClient& client = cluster.add_client("host");
+  VolumeId volume_id = 0;
+  Bytes data;
+  uint64_t first_offset = 0;
+};
+
+class LogDamageKindTest : public testing::TestWithParam<std::tuple<LogDamage, bool>> {
+ public:
+  LogDamageKindTest() { pair.write_and_cut_power(/*is_mailbox_current=*/std::get<1>(GetParam())); }
+
+  LoggedPair pair;
+  LogDamage damage = std::get<0>(GetParam());
+};
+
+TEST_P(LogDamageKindTest, RecoveryWaitsForTheShelfWithTheIntactCopy) {
+  pair.erase_journals();
+  pair.damage_write(pair.get_log(pair.holders[0]), 6, damage);
+  pair.start_shelves(pair.holders[1]);
+  pair.owner.power_on();
+  pair.expect_wait("--accept-data-loss");
+  pair.start_shelves();
+  EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
+}
+
+TEST_P(LogDamageKindTest, LogDisksWithDifferentDamagedRecordsCompleteEachOther) {
+  pair.erase_journals();
+  pair.damage_write(pair.get_log(pair.holders[0]), 3, damage);
+  pair.damage_write(pair.get_log(pair.holders[1]), 6, damage);
+  pair.damage_write(pair.get_log(pair.holders[0]), kLastWriteIndex, LogDamage::kPayloadBit);
+  pair.start_shelves();
+  pair.owner.power_on();
+  EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
+}
+
+// Write 3 is intact only in the owner's journal after a gap, and write 6 only in the partner's.
+TEST_P(LogDamageKindTest, EachJournalSuppliesTheRecordThatOnlyItHas) {
+  pair.damage_write(pair.get_log(pair.holders[0]), 3, damage);
+  pair.damage_write(pair.get_log(pair.holders[0]), 6, LogDamage::kGroup);
+  pair.damage_write(pair.get_log(pair.holders[1]), 3, LogDamage::kGroup);
+  pair.damage_write(pair.get_log(pair.holders[1]), 6, damage);
+  pair.damage_write(pair.get_journal(0), 1, LogDamage::kGroup);
+  pair.damage_write(pair.get_journal(0), 6, LogDamage::kGroup);
+  pair.damage_write(pair.get_journal(1), 3, LogDamage::kGroup);
+  pair.start_shelves();
+  pair.owner.power_on();
+  pair.expect_wait("--accept-data-loss");
+  pair.partner.power_on();
+  EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Kinds, LogDamageKindTest,
+    testing::Combine(testing::Values(LogDamage::kPayloadBit, LogDamage::kLsnBit,
+                                     LogDamage::kLengthBit, LogDamage::kHeaderSector,
+                                     LogDamage::kUnreadableBlock, LogDamage::kGroup),
+                     testing::Bool()));
+
+TEST(LogTailTest, DamageToTheLastRecordIsNoTornTailWhileItsOtherCopyIsAbsent) {
+  for (const LogDamage damage : {LogDamage::kPayloadBit, LogDamage::kLsnBit,
+                                 LogDamage::kHeaderSector, LogDamage::kTornSector}) {
+    LoggedPair pair;
+    pair.write_and_cut_power();
+    pair.erase_journals();
+    pair.damage_write(pair.get_log(pair.holders[1]), kLastWriteIndex, damage);
+    pair.start_shelves(pair.holders[0]);
+    pair.owner.power_on();
+    pair.expect_wait_for_shelf(pair.holders[0]);
+    pair.start_shelves();
+    EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
+  }
+}
+
+TEST(LogTailTest, FlippedBitsInBothCopiesOfTheLastRecordAreNoTornTail) {
+  LoggedPair pair;
+  pair.write_and_cut_power();
+  pair.erase_journal(0);
+  pair.damage_write(pair.get_log(pair.holders[0]), kLastWriteIndex, LogDamage::kPayloadBit);
+  pair.damage_write(pair.get_log(pair.holders[1]), kLastWriteIndex, LogDamage::kLengthBit);
+  pair.start_shelves();
+  pair.owner.power_on();
+  pair.expect_wait("the disk log is damaged at LSN");
+  pair.partner.power_on();
+  EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
+}
+
+TEST(LogTailTest, AcceptingDataLossEndsTheWait) {
+  LoggedPair pair;
+  pair.write_and_cut_power();
+  pair.erase_journals();
+  pair.damage_write(pair.get_log(pair.holders[0]), 6, LogDamage::kPayloadBit);
+  pair.start_shelves(pair.holders[1]);
+  pair.owner.power_on();
+  pair.expect_wait_for_shelf(pair.holders[1]);
+  EXPECT_TRUE(pair.world.run_task(pair.cluster.accept_data_loss(0)));
+  EXPECT_EQ(pair.owner.get_status().record().data_generation(), 1);
+}
+
+TEST(LogTailTest, ACleanTailNeedsOnlyTwoShelves) {
+  for (size_t absent_index = 0; absent_index < kShelfCount; ++absent_index) {
+    LoggedPair pair;
+    pair.write_and_cut_power();
+    pair.erase_journals();
+    pair.start_shelves(absent_index);
+    pair.owner.power_on();
+    EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
+  }
+}
+
+// Leaves the log disks as a power loss does while the last two groups are being written.
+void tear_last_groups(LoggedPair& pair) {
+  pair.erase_journals();
+  for (const size_t index : pair.holders) {
+    pair.damage_write(pair.get_log(index), kLastWriteIndex - 1, LogDamage::kTornSector);
+  }
+}
+
+void expect_takeover_without_last_groups(LoggedPair& pair) {
+  pair.owner.power_on();
+  ASSERT_TRUE(pair.wait_for_owner());
+  EXPECT_EQ(pair.owner.get_status().record().data_generation(), 0);
+  EXPECT_EQ(get_test_hooks().probe_counts["recovery.torn_tail"], 1);
+}
+
+TEST(LogTailTest, ATornTailNeedsNoPartner) {
+  LoggedPair pair;
+  pair.write_and_cut_power();
+  tear_last_groups(pair);
+  pair.start_shelves();
+  expect_takeover_without_last_groups(pair);
+}
+
+TEST(LogTailTest, ATornTailNeedsNoShelfThatWasDownBefore) {
+  for (size_t absent_index = 0; absent_index < kShelfCount; ++absent_index) {
+    LoggedPair pair;
+    pair.cluster.get_shelf(absent_index).power_off();
+    pair.world.run_for(5s);
+    pair.write_and_cut_power();
+    tear_last_groups(pair);
+    pair.start_shelves(absent_index);
+    expect_takeover_without_last_groups(pair);
+  }
+}
+
+TEST(LogTailTest, AShelfThatHasReturnedIsAwaitedAgain) {
+  LoggedPair pair;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    pair.cluster.get_shelf(index).kill();
+    pair.world.run_for(1s);
+    EXPECT_EQ(read_newest_record(pair.cluster).excluded_log_shelf_mask(), 1U << index);
+    pair.cluster.get_shelf(index).start();
+    ASSERT_TRUE(pair.cluster.wait_until_healthy());
+  }
+  pair.world.run_for(5s);
+  pair.write_and_cut_power();
+  pair.erase_journals();
+  pair.damage_write(pair.get_log(pair.holders[0]), kLastWriteIndex, LogDamage::kTornSector);
+  pair.start_shelves(pair.holders[1]);
+  pair.owner.power_on();
+  pair.expect_wait_for_shelf(pair.holders[1]);
+}
+
+TEST(MutationTest, ALateShelfLosesWritesWithoutTheLogTailCheck) {
+  LoggedPair pair("log-tail-check");
+  pair.write_and_cut_power();
+  pair.erase_journals();
+  pair.damage_write(pair.get_log(pair.holders[0]), 6, LogDamage::kPayloadBit);
+  pair.start_shelves(pair.holders[1]);
+  pair.owner.power_on();
+  ASSERT_TRUE(pair.wait_for_owner());
+  EXPECT_EQ(pair.owner.get_status().record().data_generation(), 0);
+  EXPECT_EQ(pair.count_readable_writes(), 6);
+}
+
+TEST(MutationTest, DifferentDamagedRecordsAreAGapWithoutTheRecordMerge) {
+  LoggedPair pair("log-record-merge");
+  pair.write_and_cut_power();
+  pair.erase_journals();
+  pair.damage_write(pair.get_log(pair.holders[0]), 3, LogDamage::kPayloadBit);
+  pair.damage_write(pair.get_log(pair.holders[1]), 6, LogDamage::kPayloadBit);
+  pair.start_shelves();
+  pair.owner.power_on();
+  pair.expect_wait("the disk log is damaged at LSN");
+}
+
+}  // namespace
+}  // namespace pairstore::simulation
