@@ -1,3 +1,4 @@
+#include "shelf/server/device_window.h"
 #include "unit/shelf/server/shelf_fixture.h"
 
 namespace pairstore {
@@ -91,6 +92,28 @@ TEST_F(ShelfFencingTest, ThrottledWriteNeitherDelaysAReserveNorLandsAfterIt) {
   const uint64_t write_id = send_request(kWrite, block_);
   reserve_epoch(2);
   EXPECT_EQ(wait_for_reply(write_id).status, kReservationConflict);
+  EXPECT_EQ(execute_request(kRead).payload, zero_block_);
+}
+
+TEST_F(ShelfFencingTest, WriteThatWaitsForTheDeviceDoesNotLandAfterAReserve) {
+  reserve_epoch(1);
+  // A transfer that queues for longer than kMaxQueueingDelay closes the window until the device is
+  // idle, which the first write prevents.
+  send_request(kWrite, std::string(DeviceWindow::kMinSize, '\0'));
+  auto complete_first_write = intercept_operation("data0");
+  const uint64_t slow_write_id = send_request(kWrite, zero_block_);
+  auto complete_slow_write = intercept_operation("data0");
+  run_for(2 * DeviceWindow::kMaxQueueingDelay);
+  complete_slow_write({});
+  EXPECT_EQ(wait_for_reply(slow_write_id).status, kOk);
+
+  const uint64_t queued_write_id = send_request(kWrite, block_);
+  const uint64_t reserve_id = send_reserve(2);
+  ASSERT_TRUE(run_until([this] { return server_->get_statistics().reserved_epoch == 2; }));
+  ASSERT_FALSE(replies_.contains(queued_write_id));
+  complete_first_write({});
+  EXPECT_EQ(wait_for_reply(queued_write_id).status, kReservationConflict);
+  adopt_session(reserve_id);
   EXPECT_EQ(execute_request(kRead).payload, zero_block_);
 }
 
