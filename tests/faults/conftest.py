@@ -16,8 +16,9 @@ def pair(request: pytest.FixtureRequest, unstarted_cluster: Cluster) -> Iterator
     settings = list(marker.args) if marker else ["giveback.automatic = false"]
     if request.node.get_closest_marker("without_journal_sync"):
         settings.append("journal.sync = false")
+    is_preallocated = request.node.get_closest_marker("preallocated") is not None
     with contextlib.closing(Network(MACHINES)) as network, unstarted_cluster:
-        isolated_pair = IsolatedPair(unstarted_cluster, network, settings)
+        isolated_pair = IsolatedPair(unstarted_cluster, network, settings, is_preallocated)
         isolated_pair.return_pools_home()
         yield isolated_pair
 

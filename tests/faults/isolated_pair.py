@@ -21,20 +21,21 @@ SYNC_VARIANTS = [pytest.param(True, id="sync"),
                  pytest.param(False, id="no-sync", marks=pytest.mark.without_journal_sync)]
 
 
-def format_cluster_file(network: Network, settings: list[str]) -> str:
+def format_cluster_file(network: Network, settings: list[str], is_preallocated: bool) -> str:
     def format_node(table: str, name: str) -> list[str]:
         return [f"[[pairs.{table}]]", f'name = "{name}"', f'directory = "{name}"',
                 f'address = "{network.get_address(name)}:7000"']
 
-    # Preallocated disks would take 3.5 GiB for each concurrent test.
+    # Preallocated disks of the larger pools would take 3.5 GiB for each concurrent test.
+    capacity = "64M" if is_preallocated else "512M"
     lines = ["version = 1", 'secret_file = "secret"', 'key_file = "secret"', *settings,
-             "shelf.preallocate = false",
+             f"shelf.preallocate = {str(is_preallocated).lower()}",
              "[[pairs]]", 'name = "pair0"', 'journal_size = "64M"']
     for name in CONTROLLERS:
         lines += format_node("controllers", name)
         lines += [f'link_address = "{network.get_address(name, Subnet.LINK)}:7100"',
                   "[[pairs.pools]]", f'name = "{name}-pool0"', f'home_owner = "{name}"',
-                  'capacity = "512M"']
+                  f'capacity = "{capacity}"']
     for name in SHELVES:
         lines += format_node("shelves", name)
     return "\n".join(lines)
@@ -43,13 +44,14 @@ def format_cluster_file(network: Network, settings: list[str]) -> str:
 class IsolatedPair:
     """Operator commands run through self.cluster, on a machine that no test cuts off."""
 
-    def __init__(self, cluster: Cluster, network: Network, settings: list[str]) -> None:
+    def __init__(self, cluster: Cluster, network: Network, settings: list[str],
+                 is_preallocated: bool = False) -> None:
         self.network = network
         self.cluster = cluster.with_prefix(network.machines[OPERATOR].command_prefix)
         secret_path = cluster.directory / "secret"
         secret_path.touch(mode=0o600)
         secret_path.write_text(secrets.token_hex())
-        cluster.config_path.write_text(format_cluster_file(network, settings))
+        cluster.config_path.write_text(format_cluster_file(network, settings, is_preallocated))
         cluster.run("certificates", "create")
 
     def get_view(self, machine: str) -> Cluster:

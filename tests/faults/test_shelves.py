@@ -99,6 +99,16 @@ def test_shelf_returns_without_disks(pair: IsolatedPair, load: RecordedLoad, pat
     verify_without_other_shelf(pair, load)
 
 
+@pytest.mark.preallocated
+def test_preallocated_shelf_returns_without_disks(pair: IsolatedPair, load: RecordedLoad) -> None:
+    load.wait_for_writes(count=1500)
+    pair.kill_nodes(SHELF)
+    remove_disks(pair)
+    verify_without_other_shelf(pair, load)
+    disks = [disk.stat() for disk in (pair.cluster.directory / SHELF).glob("*-data*.disk")]
+    assert disks and all(disk.st_blocks * 512 >= disk.st_size for disk in disks)
+
+
 def test_shelf_returns_with_old_disks(pair: IsolatedPair, load: RecordedLoad) -> None:
     save_disks(pair)
     load.wait_for_writes(count=2000)
