@@ -16,11 +16,13 @@ Status execute_disk_request(const Coordinator& coordinator, const proto::AdminRe
     (*disks)->start_scrub();
     return {};
   }
-  const auto saturate_index = [](uint32_t index) {
-    return static_cast<uint16_t>(std::min<uint32_t>(index, UINT16_MAX));
+  const auto get_address = [](const auto& disk) {
+    return DiskAddress{static_cast<uint16_t>(std::min<uint32_t>(disk.shelf_index(), UINT16_MAX)),
+                       static_cast<uint16_t>(std::min<uint32_t>(disk.slot_index(), UINT16_MAX))};
   };
-  return (*disks)->fail_disk({saturate_index(request.fail_disk().shelf_index()),
-                              saturate_index(request.fail_disk().slot_index())});
+  if (request.has_fail_disk()) return (*disks)->fail_disk(get_address(request.fail_disk()));
+  return (*disks)->accept_replacement(get_address(request.accept_replacement()),
+                                      request.accept_replacement().accepts_data_loss());
 }
 
 proto::ControllerConfiguration describe_configuration(const PoolLocator& pool,
@@ -143,6 +145,7 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
     case proto::AdminRequest::kListLosses:
     case proto::AdminRequest::kDiscardLosses:
     case proto::AdminRequest::kFailDisk:
+    case proto::AdminRequest::kAcceptReplacement:
     case proto::AdminRequest::kStartScrub:
       status = execute_disk_request(coordinator_, request);
       break;

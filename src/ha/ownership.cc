@@ -7,6 +7,7 @@
 
 #include "ha/spare_space_request.h"
 #include "protocol/disks.pb.h"
+#include "store/stripes/array_state.h"
 
 namespace pairstore {
 namespace {
@@ -80,13 +81,21 @@ Task<Status> Ownership::limit_wait_for_disks(Task<Status> task, Duration timeout
   }
 }
 
-// A shelf counts as unavailable if one of its data disks has failed.
+// A shelf counts as unavailable if one of its data disks has failed, or is not the checkpoint's.
 std::vector<std::string> Ownership::list_unavailable_shelves() {
+  const auto records = stripes::decode_disk_records(mailbox_.get_record().store_root());
+  std::bitset<kShelfCount> changed_shelves;
+  for (size_t disk_index = 0; disk_index < records.size(); ++disk_index) {
+    const DiskAddress address = stripes::get_disk_address(disk_index);
+    const DiskState state = mailbox_.get_reservation().get_disk_state(address);
+    if (!records[disk_index].is_original(state)) changed_shelves.set(address.shelf_index);
+  }
   std::vector<std::string> names;
   for (size_t index = 0; index < kShelfCount; ++index) {
     const auto& state = mailbox_.get_reservation().get_shelf_state(index);
-    if (!state || std::cmp_less(kFirstDataDiskIndex + count_working_data_disks(*state),
-                                state->disks_size())) {
+    if (!state || changed_shelves[index] ||
+        std::cmp_less(kFirstDataDiskIndex + count_working_data_disks(*state),
+                      state->disks_size())) {
       names.push_back(node_.shelves[index]->get_name());
     }
   }

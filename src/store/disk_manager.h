@@ -15,6 +15,14 @@ inline std::string get_data_disk_name(const PoolLocator& pool, DiskAddress disk)
                      pool.get_pool().name, disk.slot_index);
 }
 
+inline std::unexpected<Error> make_required_disk_error(std::string_view disk_name) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the other disks cannot rebuild all data of disk {}; restore the original "
+                    "files of the disks that `pairstore disk list` does not show as online and "
+                    "restart their shelves, or give up that data with --accept-data-loss",
+                    disk_name);
+}
+
 // What an operator can see of a pool's data disks and do to them. A change takes effect at once,
 // and is durable after the next checkpoint, which it requests.
 class DiskManager {
@@ -25,6 +33,9 @@ class DiskManager {
   // Stops writing to the disk until it is replaced, and reads it only as a last resort. Refused if
   // the pool could not read all of its data, or could not write, without it.
   virtual Status fail_disk(DiskAddress disk) = 0;
+  // Starts to rebuild a disk that is DISK_HEALTH_MISSING, and has no effect on any other. Refused
+  // if data depends on the original disk, unless accepts_data_loss.
+  virtual Status accept_replacement(DiskAddress disk, bool accepts_data_loss) = 0;
   // Starts a scrub from the beginning.
   virtual void start_scrub() = 0;
 };

@@ -16,6 +16,7 @@ namespace {
 struct DiskArguments {
   std::string name;  // Of a disk or a pool.
   bool is_json = false;
+  bool accepts_data_loss = false;
 };
 using Arguments = std::shared_ptr<DiskArguments>;
 
@@ -48,6 +49,14 @@ void print_disks(const Json& disks) {
                      disk["repaired_block_count"].dump()});
   }
   print_table(table);
+  const auto lacks_original = [](const Json& disk) {
+    return disk["state"] == "missing" || disk["state"] == "rolled_back";
+  };
+  if (std::any_of(disks.begin(), disks.end(), lacks_original)) {
+    fmt::print(
+        "\nA pool waits for original disk files. Restore them and restart their shelves, or run "
+        "`pairstore disk replace DISK`.\n");
+  }
 }
 
 Task<Status> run_list(Arguments arguments, Runtime& runtime, const ClusterConfig& config) {
@@ -81,7 +90,7 @@ Task<Status> run_fail(Arguments arguments, Runtime& runtime, const ClusterConfig
 Task<Status> run_replace(Arguments arguments, Runtime& runtime, const ClusterConfig& config) {
   const Result<DiskLocator> disk = find_data_disk(config, arguments->name);
   if (!disk) co_return forward_error(disk);
-  const Status status = co_await replace_disk(runtime, *disk);
+  const Status status = co_await replace_disk(runtime, *disk, arguments->accepts_data_loss);
   if (status) fmt::print("Replaced {}; `pairstore status` shows the rebuild\n", arguments->name);
   co_return status;
 }
@@ -145,9 +154,12 @@ void add_disk_commands(Command& root) {
     command.add_option(operand, arguments->name, fmt::format("A name from `pairstore {}`", source))
         .set_required();
     command.set_cluster_task(std::bind_front(run_command, arguments));
+    return command;
   };
   add_command("fail", "DISK", "Take a disk out of service", run_fail);
-  add_command("replace", "DISK", "Open a disk's file as a new disk, and rebuild it", run_replace);
+  add_command("replace", "DISK", "Open a disk's file as a new disk, and rebuild it", run_replace)
+      .add_flag("--accept-data-loss", arguments->accepts_data_loss,
+                "Give up the data that only the original disk could provide");
   add_command("add", "POOL", "Install the disks that were added to the cluster file", run_add);
   Command grow = disk.add_subcommand(
       "grow", "Extend the data disks, online, so that a full pool keeps parity with a shelf down");

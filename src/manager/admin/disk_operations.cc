@@ -48,7 +48,15 @@ Task<Result<proto::DataDiskStatus>> fetch_disk_status(Runtime& runtime, DiskLoca
                        get_data_disk_name(disk.pool, disk.address), disk.pool.get_pool().name);
 }
 
-Task<Status> install_disk(Runtime& runtime, DiskLocator disk) {
+Task<Status> accept_replacement(Runtime& runtime, DiskLocator disk, bool accepts_data_loss) {
+  proto::AdminRequest request;
+  request.mutable_accept_replacement()->set_shelf_index(disk.address.shelf_index);
+  request.mutable_accept_replacement()->set_slot_index(disk.address.slot_index);
+  request.mutable_accept_replacement()->set_accepts_data_loss(accepts_data_loss);
+  return send_to_owner(runtime, disk.pool, request);
+}
+
+Task<Status> install_disk(Runtime& runtime, DiskLocator disk, bool accepts_data_loss) {
   const std::string name = get_data_disk_name(disk.pool, disk.address);
   const ShelfRequest request{
       .disk_index = static_cast<uint16_t>(kFirstDataDiskIndex + disk.address.slot_index),
@@ -67,6 +75,10 @@ Task<Status> install_disk(Runtime& runtime, DiskLocator disk) {
   while (runtime.get_time() < deadline) {
     const Result<proto::DataDiskStatus> status = co_await fetch_disk_status(runtime, disk);
     if (status && status->disk_id() == info.disk_id()) co_return Status();
+    if (status && status->health() == proto::DISK_HEALTH_MISSING) {
+      const Status accepted = co_await accept_replacement(runtime, disk, accepts_data_loss);
+      if (!accepted && !accepted.error().is_retryable()) co_return accepted;
+    }
     co_await sleep_for(runtime, kPollInterval);
   }
   co_return make_error(ErrorCode::kTimeout,
@@ -170,17 +182,19 @@ Task<Status> discard_losses(Runtime& runtime, PoolLocator pool) {
   return send_to_owner(runtime, pool, request);
 }
 
-Task<Status> replace_disk(Runtime& runtime, DiskLocator disk) {
+Task<Status> replace_disk(Runtime& runtime, DiskLocator disk, bool accepts_data_loss) {
   const Result<proto::DataDiskStatus> status = co_await fetch_disk_status(runtime, disk);
   if (!status) co_return forward_error(status);
-  if (status->health() == proto::DISK_HEALTH_ONLINE ||
-      status->health() == proto::DISK_HEALTH_REBUILDING ||
-      status->health() == proto::DISK_HEALTH_STALLED) {
+  if (is_disk_in_service(*status)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "disk {0} is in service; run `pairstore disk fail {0}` first",
                          get_data_disk_name(disk.pool, disk.address));
   }
-  co_return co_await install_disk(runtime, disk);
+  // The installation gives the file a new ID, even if it is the original.
+  if (status->is_required() && !accepts_data_loss) {
+    co_return make_required_disk_error(get_data_disk_name(disk.pool, disk.address));
+  }
+  co_return co_await install_disk(runtime, disk, accepts_data_loss);
 }
 
 Task<Result<size_t>> add_disks(Runtime& runtime, PoolLocator pool) {
@@ -192,7 +206,7 @@ Task<Result<size_t>> add_disks(Runtime& runtime, PoolLocator pool) {
   }
   // One at a time, because each installation briefly disconnects a shelf from the owner.
   for (const DiskLocator& disk : new_disks) {
-    const Status status = co_await install_disk(runtime, disk);
+    const Status status = co_await install_disk(runtime, disk, /*accepts_data_loss=*/false);
     if (!status) co_return forward_error(status);
   }
   co_return new_disks.size();

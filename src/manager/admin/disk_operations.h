@@ -22,8 +22,9 @@ Task<Result<proto::LossList>> fetch_losses(Runtime& runtime, PoolLocator pool);
 Task<Status> discard_losses(Runtime& runtime, PoolLocator pool);
 
 // Has the shelf install a disk in a slot that is out of service, and waits until the owner has
-// accepted it. The rebuild continues afterwards.
-Task<Status> replace_disk(Runtime& runtime, DiskLocator disk);
+// accepted it. The rebuild continues afterwards. Refused if data depends on the disk that the slot
+// had, unless accepts_data_loss.
+Task<Status> replace_disk(Runtime& runtime, DiskLocator disk, bool accepts_data_loss);
 
 // Has the running shelves install the disks that the cluster file lists and they lack, and waits
 // until the owner has accepted them. Returns their count.

@@ -1,5 +1,8 @@
 #include "store/stripes/array_state.h"
 
+#include "protocol/frame.h"
+#include "protocol/log_store.pb.h"
+
 namespace pairstore::stripes {
 namespace {
 
@@ -41,6 +44,11 @@ Result<ArrayState> decode_array_state(std::string_view encoded) {
     state.disks.push_back(std::bit_cast<DiskRecord>(padded));
   }
   return state;
+}
+
+std::vector<DiskRecord> decode_disk_records(std::string_view store_root) {
+  const auto root = parse_message<proto::StoreRoot>(view_as_bytes(store_root));
+  return decode_array_state(root ? root->array_state() : "").value_or(ArrayState()).disks;
 }
 
 }  // namespace pairstore::stripes

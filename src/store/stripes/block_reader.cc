@@ -209,9 +209,9 @@ Task<> BlockReader::reconstruct_run(uint64_t run_id, Run& run) {
                           run.first_row, run.get_end_row() - 1, segment.id);
       break;
     }
-    // The read errors may pass long before the awaited disks return.
+    // A read error may pass, or an original file return, long before the other awaited disks.
     if (untried_columns.none() && clock_.get_time() >= error_retry_time) {
-      rows.forget_read_errors();
+      rows.forget_failed_reads();
       error_retry_time = clock_.get_time() + kReadErrorRetryInterval;
     }
     if (clock_.get_time() >= retry_time ||

@@ -66,39 +66,56 @@ void DiskTable::refresh_state(size_t disk_index) {
     disk.is_stalled = false;
     return;
   }
-  const bool is_replaced = disk.state.disk_id != disk.record.disk_id;
-  const bool is_rolled_back =
-      disk.state.has_lost_writes && !(previous.is_available && previous.has_lost_writes);
   disk.is_too_small = disk.state.size_bytes < geometry_.get_disk_size();
-  if (!is_replaced && !is_rolled_back) {
-    if (!previous.is_available) check_write_generation(disk_index);
-    return;
+  const bool has_changed = !previous.is_available || previous.disk_id != disk.state.disk_id;
+  if (has_changed) {
+    if (previous.is_available) disk.queue.record_failure();
+    check_label(disk_index);
   }
+  if (disk.is_original_missing()) {
+    // A new slot has no original. A read-only store cannot harm one, and must not wait for it.
+    if (disk.record.disk_id == 0 || environment_.is_read_only) invalidate_disk(disk_index);
+  } else if (disk.state.has_lost_writes && (has_changed || !previous.has_lost_writes)) {
+    invalidate_disk(disk_index);
+  }
+}
+
+void DiskTable::check_label(size_t disk_index) {
+  Disk& disk = *disks_[disk_index];
+  const bool is_replaced = disk.state.disk_id != disk.record.disk_id;
+  const bool is_rolled_back = !is_replaced && !disk.record.is_original(disk.state) &&
+                              !is_mutation_enabled("data-disk-generation");
+  if (is_replaced && !disk.is_replaced && disk.record.disk_id != 0) {
+    environment_.logger.log_warning("disk {} was replaced: its ID is {:016x}, expected {:016x}",
+                                    get_disk_name(disk_index), disk.state.disk_id,
+                                    disk.record.disk_id);
+  }
+  if (is_rolled_back && !disk.is_rolled_back) {
+    record_probe("stripes.disk_generation_outdated");
+    environment_.logger.log_error(
+        "disk {} was rolled back: its write generation is {}, expected at least {}",
+        get_disk_name(disk_index), disk.state.write_generation, disk.record.write_generation);
+  }
+  disk.is_replaced = is_replaced;
+  disk.is_rolled_back = is_rolled_back;
+}
+
+void DiskTable::invalidate_disk(size_t disk_index) {
+  Disk& disk = *disks_[disk_index];
   if (disk.record.disk_id != 0) {
-    record_probe(is_replaced ? "stripes.disk_replaced" : "stripes.disk_rolled_back");
+    record_probe(disk.is_replaced ? "stripes.disk_replaced" : "stripes.disk_rolled_back");
     environment_.logger.log_warning("disk {} {}; its contents will be rebuilt",
                                     get_disk_name(disk_index),
-                                    is_replaced ? "was replaced" : "may have lost writes");
+                                    disk.is_replaced ? "is a replacement" : "may have lost writes");
   }
-  if (is_replaced) {
+  if (disk.is_replaced) {
     disk.record = {.disk_id = disk.state.disk_id};
     disk.is_suspended = false;
   }
+  disk.is_replaced = false;
   disk.is_rolled_back = false;
-  disk.record.write_generation = 0;
   disk.record.invalidation_generation = ++generation_;
   disk.queue.record_failure();
-}
-
-void DiskTable::check_write_generation(size_t disk_index) {
-  Disk& disk = *disks_[disk_index];
-  const bool is_rolled_back = disk.state.write_generation < disk.record.write_generation &&
-                              !is_mutation_enabled("data-disk-generation");
-  if (std::exchange(disk.is_rolled_back, is_rolled_back) || !is_rolled_back) return;
-  record_probe("stripes.disk_generation_outdated");
-  environment_.logger.log_error(
-      "disk {} was rolled back: its write generation is {}, expected at least {}",
-      get_disk_name(disk_index), disk.state.write_generation, disk.record.write_generation);
 }
 
 void DiskTable::record_sync(size_t disk_index) {
@@ -120,15 +137,7 @@ std::string DiskTable::get_disk_name(size_t disk_index) const {
   return get_data_disk_name(environment_.pool, get_disk_address(disk_index));
 }
 
-DiskMask DiskTable::get_usable_disks() const {
-  DiskMask usable_disks;
-  for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
-    usable_disks[disk_index] = disks_[disk_index]->is_usable();
-  }
-  return usable_disks;
-}
-
-bool DiskTable::has_write_quorum(const DiskMask& disks) const {
+size_t DiskTable::count_columns(const DiskMask& disks) const {
   std::array<size_t, kShelfCount> shelf_column_counts{};
   size_t column_count = 0;
   for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
@@ -137,7 +146,11 @@ bool DiskTable::has_write_quorum(const DiskMask& disks) const {
       ++column_count;
     }
   }
-  return column_count >= kShelfMajority * geometry_.columns_per_shelf;
+  return column_count;
+}
+
+bool DiskTable::has_write_quorum(const DiskMask& disks) const {
+  return count_columns(disks) >= kShelfMajority * geometry_.columns_per_shelf;
 }
 
 void DiskTable::handle_tick(size_t disk_index) {

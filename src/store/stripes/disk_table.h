@@ -27,6 +27,11 @@ struct DiskRecord {
   uint32_t invalidation_generation = 0;  // In which its contents were last declared missing.
   uint32_t is_failed = 0;                // Set by an operator, until the disk is replaced.
   uint64_t write_generation = 0;         // After its last sync.
+
+  // False for a replacement and for an older copy.
+  [[nodiscard]] bool is_original(const DiskState& state) const {
+    return state.disk_id == disk_id && state.write_generation >= write_generation;
+  }
 };
 static_assert(FixedLayout<DiskRecord> && sizeof(DiskRecord) == 24);
 
@@ -38,19 +43,20 @@ struct Disk {
   bool is_stalled = false;
   // Checkpoints leave the disk out for a while, because its writes keep failing.
   bool is_suspended = false;
-  // The disk lacks synced writes. It is only read, so that it stays as it is until the other disks
-  // can rebuild it, or the right file is back.
-  bool is_rolled_back = false;
-  // The disk is smaller than the pool's geometry, and is treated likewise.
-  bool is_too_small = false;
+  // A disk with one of the next three flags is only read, and its record stays as it is, until the
+  // other disks can rebuild it or the original file is back.
+  bool is_replaced = false;     // Its ID is not the recorded one.
+  bool is_rolled_back = false;  // It lacks synced writes.
+  bool is_too_small = false;    // For the pool's geometry.
   uint64_t repaired_block_count = 0;
 
   [[nodiscard]] bool is_in_service() const { return state.is_available && record.is_failed == 0; }
-  [[nodiscard]] bool needs_reinstallation() const {
-    return is_in_service() && (is_rolled_back || is_too_small);
-  }
+  [[nodiscard]] bool is_original_missing() const { return is_replaced || is_rolled_back; }
+  [[nodiscard]] bool needs_rebuild() const { return is_original_missing() || is_too_small; }
+  // Includes a failed, stalled or suspended disk, which reads use as a last resort.
+  [[nodiscard]] bool is_intact() const { return state.is_available && !is_original_missing(); }
   [[nodiscard]] bool is_usable() const {
-    return is_in_service() && !is_stalled && !is_suspended && !needs_reinstallation();
+    return is_in_service() && !is_stalled && !is_suspended && !needs_rebuild();
   }
   [[nodiscard]] bool is_responsive() const { return is_usable() && !queue.is_lagging(); }
 };
@@ -63,8 +69,10 @@ class DiskTable {
 
   void restore_records(std::span<const DiskRecord> records, const Geometry& geometry);
   void set_geometry(const Geometry& geometry) { geometry_ = geometry; }
-  // Reads the DiskArray's states. Adds new disks, and invalidates replaced and rolled-back ones.
+  // Reads the DiskArray's states, and adds new disks.
   void refresh_states();
+  // Records the ID that the available disk has now, and declares its contents missing.
+  void invalidate_disk(size_t disk_index);
 
   [[nodiscard]] size_t get_disk_count() const { return disks_.size(); }
   [[nodiscard]] Disk& get_disk(size_t disk_index) const { return *disks_[disk_index]; }
@@ -73,7 +81,17 @@ class DiskTable {
   [[nodiscard]] uint32_t get_generation() const { return generation_; }
   // Returns the size of the smallest disk, or 0 if a disk is not usable.
   [[nodiscard]] uint64_t get_min_disk_size() const;
-  [[nodiscard]] DiskMask get_usable_disks() const;
+  template <std::predicate<const Disk&> Predicate>
+  [[nodiscard]] DiskMask select_disks(Predicate predicate) const {
+    DiskMask selected;
+    for (size_t index = 0; index < disks_.size(); ++index) {
+      selected[index] = std::invoke(predicate, *disks_[index]);
+    }
+    return selected;
+  }
+  [[nodiscard]] DiskMask get_usable_disks() const { return select_disks(&Disk::is_usable); }
+  // Returns the most columns that one segment can have on the disks.
+  [[nodiscard]] size_t count_columns(const DiskMask& disks) const;
   // True if the disks can hold all data columns of a full-width segment.
   [[nodiscard]] bool has_write_quorum(const DiskMask& disks) const;
 
@@ -81,7 +99,7 @@ class DiskTable {
   void add_slot();
   [[nodiscard]] bool is_next_slot_occupied() const;
   void refresh_state(size_t disk_index);
-  void check_write_generation(size_t disk_index);
+  void check_label(size_t disk_index);
   void record_sync(size_t disk_index);
   void handle_tick(size_t disk_index);
   void mark_inactive_disks_stalled(size_t shelf_index);

@@ -39,7 +39,17 @@ void RowBuffer::handle_read(size_t column, const Result<ByteSpan>& result) {
   PAIRSTORE_CHECK(result->size() == cells.size());
   std::memcpy(cells.data(), result->data(), cells.size());
   loaded_columns_[column] = true;
+  substitute_columns_[column] = segment_->disks[column]->is_original_missing();
+  update_source_sets();
+}
 
+void RowBuffer::forget_failed_reads() {
+  io_error_counts_ = {};
+  loaded_columns_ &= ~std::exchange(substitute_columns_, {});
+  update_source_sets();
+}
+
+void RowBuffer::update_source_sets() {
   source_sets_.clear();
   const uint64_t loaded_mask = loaded_columns_.to_ullong();
   for (uint64_t subset = loaded_mask; subset != 0; subset = (subset - 1) & loaded_mask) {
@@ -53,11 +63,13 @@ ColumnSet RowBuffer::get_unreadable_columns() const {
 }
 
 ColumnSet RowBuffer::get_awaited_columns() const {
-  const ColumnSet valid_columns = segment_->select_columns([this](size_t column) {
-    return segment_->columns[column].valid_row_count > first_row_ &&
-           segment_->disks[column]->record.is_failed == 0;
+  const ColumnSet expected_columns = segment_->select_columns([this](size_t column) {
+    const Disk& disk = *segment_->disks[column];
+    return disk.record.is_failed == 0 &&
+           (segment_->columns[column].valid_row_count > first_row_ || disk.is_original_missing() ||
+            substitute_columns_[column]);
   });
-  return valid_columns & ~loaded_columns_ & ~get_unreadable_columns();
+  return expected_columns & (~loaded_columns_ | substitute_columns_) & ~get_unreadable_columns();
 }
 
 MutableByteSpan RowBuffer::get_cells(size_t column, uint32_t row, uint32_t row_count) {

@@ -21,8 +21,9 @@ class RowBuffer {
 
   // Skips columns that are loaded, pending or unreadable.
   void start_reads(ColumnSet columns);
-  // Makes the unreadable columns eligible for start_reads() again.
-  void forget_read_errors() { io_error_counts_ = {}; }
+  // Makes the columns that were unreadable, or not read from their original disks, eligible for
+  // start_reads() again.
+  void forget_failed_reads();
   // Resumes after a read has completed, or after timeout.
   Task<> wait_for_read(Duration timeout) { return read_completed_.wait(timeout); }
 
@@ -33,7 +34,7 @@ class RowBuffer {
   [[nodiscard]] ColumnSet get_pending_columns() const { return pending_columns_; }
   // Columns whose reads have repeatedly failed with kIoError.
   [[nodiscard]] ColumnSet get_unreadable_columns() const;
-  // Valid columns that are not loaded, but can be expected to become readable.
+  // Columns that are not loaded from their original disks, but can be expected to become readable.
   [[nodiscard]] ColumnSet get_awaited_columns() const;
   [[nodiscard]] MutableByteSpan get_cells(size_t column, uint32_t row, uint32_t row_count = 1);
   [[nodiscard]] ColumnPointers get_row(uint32_t row);
@@ -44,12 +45,14 @@ class RowBuffer {
 
  private:
   void handle_read(size_t column, const Result<ByteSpan>& result);
+  void update_source_sets();
 
   SegmentPointer segment_;
   uint32_t first_row_;
   uint32_t end_row_;
   absl::FixedArray<std::byte, 0> cells_;  // Uninitialized until loaded or reconstructed.
   ColumnSet loaded_columns_;
+  ColumnSet substitute_columns_;  // Loaded while the original disk was missing.
   ColumnSet pending_columns_;
   std::array<uint8_t, kMaxColumnCount> io_error_counts_{};
   std::vector<ColumnSet> source_sets_;  // Every sufficient, minimal subset of loaded_columns_.

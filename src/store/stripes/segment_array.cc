@@ -6,14 +6,13 @@
 #include "store/stripes/array_state.h"
 #include "store/stripes/block_reader.h"
 #include "store/stripes/rebuilder.h"
+#include "store/stripes/replacement_controller.h"
 #include "store/stripes/scrubber.h"
 #include "store/stripes/stripe_writer.h"
 
 namespace pairstore {
 namespace stripes {
 namespace {
-
-constexpr Duration kReinstallationInterval = std::chrono::milliseconds(500);
 
 Status check_geometry(const Geometry& geometry, size_t disk_count, const PoolConfig& pool) {
   if (geometry.columns_per_shelf == 0 || geometry.columns_per_shelf > kMaxColumnsPerShelf ||
@@ -34,21 +33,12 @@ Status check_geometry(const Geometry& geometry, size_t disk_count, const PoolCon
 proto::DiskHealth get_disk_health(const Disk& disk, uint64_t missing_bytes) {
   if (disk.record.is_failed != 0) return proto::DISK_HEALTH_FAILED;
   if (!disk.state.is_available) return proto::DISK_HEALTH_UNAVAILABLE;
+  if (disk.is_replaced) return proto::DISK_HEALTH_MISSING;
   if (disk.is_rolled_back) return proto::DISK_HEALTH_ROLLED_BACK;
   if (disk.is_too_small) return proto::DISK_HEALTH_UNAVAILABLE;
   if (disk.is_suspended) return proto::DISK_HEALTH_SUSPENDED;
   if (disk.is_stalled) return proto::DISK_HEALTH_STALLED;
   return missing_bytes > 0 ? proto::DISK_HEALTH_REBUILDING : proto::DISK_HEALTH_ONLINE;
-}
-
-// True if the segment has a column on the disk, and is not readable without it.
-bool depends_on_disk(const Segment& segment, const Disk& disk) {
-  const ColumnSet other_complete_columns = segment.select_columns([&](size_t column) {
-    return segment.disks[column] != &disk && segment.disks[column]->is_usable() &&
-           segment.columns[column].valid_row_count == segment.row_count;
-  });
-  return segment.row_count > 0 && std::ranges::count(segment.disks, &disk) > 0 &&
-         other_complete_columns.count() < segment.data_column_count;
 }
 
 class ErasureCodedSegmentArray final : public SegmentArray {
@@ -61,7 +51,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
         reader_(environment, table_),
         rebuilder_(environment, table_),
         scrubber_(environment, table_),
-        reinstallation_timer_(environment.runtime.create_timer([this] { reinstall_disks(); })) {}
+        replacements_(environment, disks_, table_, [this] { handle_disk_change(); }) {}
 
   std::string encode_state() override {
     ArrayState state{.geometry = table_.get_geometry(), .scrub = scrubber_.get_record()};
@@ -99,7 +89,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     rebuilder_.start_task();
     scrubber_.start_task();
     is_restored_ = true;
-    reinstall_disks();
+    replacements_.start_safe_rebuilds();
     request_relocation();
   }
 
@@ -150,7 +140,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     if (disks_.get_disk_count() == 0) return;  // The state is not restored yet.
     disks_.refresh_states();
     handle_disk_change();
-    if (is_restored_ && !reinstallation_timer_->is_pending()) reinstall_disks();
+    if (is_restored_) replacements_.start_safe_rebuilds();
   }
 
   bool has_write_quorum() const override {
@@ -207,16 +197,12 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
   Status fail_disk(DiskAddress address) override {
+    if (Status status = check_address(address); !status) return status;
     const size_t disk_index = get_disk_index(address);
-    if (address.shelf_index >= kShelfCount || disk_index >= disks_.get_disk_count()) {
-      return make_error(ErrorCode::kNotFound,
-                        "pool {} has no data disk {} in shelf {}; see 'pairstore disk list'",
-                        environment_.pool.get_pool().name, address.slot_index, address.shelf_index);
-    }
     Disk& disk = disks_.get_disk(disk_index);
     if (disk.record.is_failed != 0) return {};
     if (!disks_.has_write_quorum(disks_.get_usable_disks().reset(disk_index)) ||
-        has_dependent_segment(disk)) {
+        table_.depends_on_disk(disk_index, disks_.get_usable_disks())) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the pool has no redundancy left to do without disk {}; bring back or "
                         "replace the other disks that 'pairstore disk list' does not show as "
@@ -231,29 +217,24 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     return {};
   }
 
+  Status accept_replacement(DiskAddress address, bool accepts_data_loss) override {
+    if (Status status = check_address(address); !status) return status;
+    return replacements_.accept_replacement(get_disk_index(address), accepts_data_loss);
+  }
+
   void start_scrub() override {
     scrubber_.restart_scrub();
     environment_.request_checkpoint();
   }
 
  private:
-  [[nodiscard]] bool has_dependent_segment(const Disk& disk) const {
-    return std::ranges::any_of(table_.get_segments(), [&disk](const auto& entry) {
-      return depends_on_disk(*entry.second, disk);
-    });
-  }
-
-  // A new disk ID makes every owner, now or later, rebuild the disk.
-  void reinstall_disks() {
-    for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
-      const Disk& disk = disks_.get_disk(disk_index);
-      if (!disk.needs_reinstallation()) continue;
-      reinstallation_timer_->start(kReinstallationInterval);
-      if (disk.is_rolled_back && has_dependent_segment(disk)) continue;
-      record_probe("stripes.disk_reinstalled");
-      environment_.disks.reinstall_disk(get_disk_address(disk_index),
-                                        table_.get_geometry().get_disk_size());
+  [[nodiscard]] Status check_address(DiskAddress address) const {
+    if (address.shelf_index < kShelfCount && get_disk_index(address) < disks_.get_disk_count()) {
+      return {};
     }
+    return make_error(ErrorCode::kNotFound,
+                      "pool {} has no data disk {} in shelf {}; see 'pairstore disk list'",
+                      environment_.pool.get_pool().name, address.slot_index, address.shelf_index);
   }
 
   void grow_disks() {
@@ -302,6 +283,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
       entry.set_used_bytes(used_bytes[disk_index]);
       entry.set_missing_bytes(used_bytes[disk_index] - valid_bytes[disk_index]);
       entry.set_health(get_disk_health(disk, entry.missing_bytes()));
+      entry.set_is_required(!disk.is_usable() && replacements_.is_required(disk_index));
       entry.set_repaired_block_count(disk.repaired_block_count);
     }
   }
@@ -313,7 +295,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   BlockReader reader_;
   Rebuilder rebuilder_;
   Scrubber scrubber_;
-  std::unique_ptr<Timer> reinstallation_timer_;
+  ReplacementController replacements_;
   bool is_restored_ = false;
 };
 

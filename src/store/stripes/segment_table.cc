@@ -149,6 +149,19 @@ uint64_t SegmentTable::get_degraded_bytes() const {
   return degraded_bytes_.emplace(total_bytes);
 }
 
+bool SegmentTable::depends_on_disk(size_t disk_index, const DiskMask& source_disks) const {
+  return std::ranges::any_of(segments_, [&](const auto& entry) {
+    const Segment& segment = *entry.second;
+    const ColumnSet source_columns = segment.select_columns([&](size_t index) {
+      const SegmentColumn& column = segment.columns[index];
+      return column.disk_index != disk_index && source_disks[column.disk_index] &&
+             column.valid_row_count == segment.row_count;
+    });
+    return segment.row_count > 0 && source_columns.count() < segment.data_column_count &&
+           std::ranges::count(segment.disks, &disks_.get_disk(disk_index)) > 0;
+  });
+}
+
 std::bitset<kShelfCount> SegmentTable::find_required_shelves() const {
   std::bitset<kShelfCount> reachable_shelves;
   const DiskMask usable_disks = disks_.get_usable_disks();
@@ -164,7 +177,8 @@ std::bitset<kShelfCount> SegmentTable::find_required_shelves() const {
     const ColumnSet intact_columns = segment->select_columns([&](size_t column) {
       const Disk& disk = *segment->disks[column];
       return (disk.state.is_available || !reachable_shelves[get_shelf_index(column)]) &&
-             !disk.is_rolled_back && segment->columns[column].valid_row_count == segment->row_count;
+             !disk.is_original_missing() &&
+             segment->columns[column].valid_row_count == segment->row_count;
     });
     if (intact_columns.count() < segment->data_column_count) continue;
     for (size_t index = 0; index < kShelfCount; ++index) {
@@ -182,7 +196,7 @@ uint64_t SegmentTable::count_unprotected_bytes() const {
     std::array<uint32_t, kMaxColumnCount> row_counts{};
     for (size_t column = 0; column < segment->column_count; ++column) {
       const Disk& disk = *segment->disks[column];
-      if (disk.record.is_failed != 0 || disk.is_rolled_back) continue;
+      if (disk.record.is_failed != 0 || disk.is_original_missing()) continue;
       row_counts[column] = segment->columns[column].valid_row_count;
     }
     std::ranges::sort(row_counts, std::greater());

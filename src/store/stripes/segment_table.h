@@ -43,6 +43,8 @@ class SegmentTable {
   [[nodiscard]] uint64_t get_degraded_bytes() const;
   // Returns the data in rows that have no spare column, not even on an unavailable disk.
   [[nodiscard]] uint64_t count_unprotected_bytes() const;
+  // True if a segment has a column on the disk, and is not readable from the other source_disks.
+  [[nodiscard]] bool depends_on_disk(size_t disk_index, const DiskMask& source_disks) const;
   // Returns the shelves without which a segment would be unreadable, even for a controller that
   // reaches the shelves that this one does not. It names none of the latter.
   [[nodiscard]] std::bitset<kShelfCount> find_required_shelves() const;

@@ -252,6 +252,13 @@ Status StoreProxy::fail_disk(DiskAddress disk) {
   return status;
 }
 
+Status StoreProxy::accept_replacement(DiskAddress disk, bool accepts_data_loss) {
+  Status status;
+  run_disk_command(
+      [&](DiskManager& disks) { status = disks.accept_replacement(disk, accepts_data_loss); });
+  return status;
+}
+
 Status StoreProxy::discard_unreadable_data() {
   Status status;
   loop_.run_on_worker([&] { status = backend_->store->discard_unreadable_data(); });

@@ -55,6 +55,7 @@ class StoreProxy final : public Store, private DiskManager {
 
   [[nodiscard]] proto::RedundancyStatus get_redundancy_status() const override;
   Status fail_disk(DiskAddress disk) override;
+  Status accept_replacement(DiskAddress disk, bool accepts_data_loss) override;
   void start_scrub() override;
 
   // Returns a callback for one call on the worker, which runs callback on the pool's loop.

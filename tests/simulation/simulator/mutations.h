@@ -29,6 +29,7 @@ inline constexpr auto kMutations = std::to_array<Mutation>({
     "move-prepare-checkpoint",
     "move-source-retention",
     "newer-record-wait",
+    "original-disk-wait",
     "ownership-restore",
     "read-ownership-check",
     "required-shelves",

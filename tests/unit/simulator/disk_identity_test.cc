@@ -33,18 +33,66 @@ TEST(MutationTest, AForeignDiskIsWrittenWithoutThePoolCheck) {
   });
 }
 
-TEST(MutationTest, ExchangedShelvesDamageThePoolWithoutTheIndexCheck) {
-  expect_violation_only_with("shelf-index-check", ".", [](Scenario& scenario) {
-    for (const size_t other_index : {1, 0}) {
-      for (SimulatedController* controller : {&scenario.owner, &scenario.partner}) {
-        controller->kill();
-        controller->set_exchanged_shelves(0, other_index);
-      }
-      scenario.owner.start();
-      scenario.partner.start();
-      scenario.run_burst(3s);
+void restart_with_shelf_order(Scenario& scenario, size_t first_shelf_index) {
+  for (SimulatedController* controller : {&scenario.owner, &scenario.partner}) {
+    controller->kill();
+    controller->set_exchanged_shelves(0, first_shelf_index);
+  }
+  scenario.owner.start();
+  scenario.partner.start();
+  scenario.run_burst(3s);
+}
+
+TEST(MutationTest, ExchangedShelvesAreWrittenWithoutTheIndexCheck) {
+  expect_violation_only_with("shelf-index-check", "^identity", [](Scenario& scenario) {
+    const auto read_reserved_epoch = [&scenario] {
+      const StorageSnapshot images = copy_disk_files(scenario.cluster.get_shelf(0), "data0");
+      return read_stored_label(images.begin()->second).reservation().epoch();
+    };
+    const Epoch initial_epoch = read_reserved_epoch();
+    restart_with_shelf_order(scenario, /*first_shelf_index=*/1);
+    if (read_reserved_epoch() != initial_epoch) {
+      scenario.simulation.get_context().report_violation(
+          "identity: shelf 0 was reserved as shelf 1");
     }
+    restart_with_shelf_order(scenario, /*first_shelf_index=*/0);
   });
+}
+
+// Shelves 0 and 1 start without the files, whose originals later overwrite the empty ones.
+void hide_disk_files(Scenario& scenario, std::string_view path_substring, bool kills_owner) {
+  scenario.run_burst(2s);
+  std::array<StorageSnapshot, 2> originals;
+  for (size_t index = 0; index < originals.size(); ++index) {
+    SimulatedShelf& shelf = scenario.cluster.get_shelf(index);
+    shelf.kill();
+    originals[index] = copy_disk_files(shelf, path_substring);
+    for (const auto& [path, image] : originals[index]) shelf.get_storage().remove_file(path);
+    shelf.start();
+  }
+  scenario.run_burst(2s);
+  if (kills_owner) scenario.owner.kill();
+  scenario.run_burst(3s);
+  for (size_t index = 0; index < originals.size(); ++index) {
+    restart_with_old_files(scenario.cluster.get_shelf(index), originals[index]);
+  }
+}
+
+TEST(MutationTest, MissingDataDisksLoseDataWithoutTheWaitForTheOriginals) {
+  expect_violation_only_with(
+      "original-disk-wait", "stored data is corrupt",
+      [](Scenario& scenario) { hide_disk_files(scenario, "data", /*kills_owner=*/false); });
+}
+
+TEST(ScenarioTest, FilesOfTwoShelvesCanReturnAfterAStartWithoutThem) {
+  for (const std::string_view path_substring : {"", "data", "data0", "log", "mailbox"}) {
+    for (const bool kills_owner : {false, true}) {
+      Scenario scenario(/*seed=*/0, kNoMutation);
+      hide_disk_files(scenario, path_substring, kills_owner);
+      EXPECT_EQ(scenario.finish_run().violation, std::nullopt)
+          << "files '*" << path_substring << "*', kills_owner " << kills_owner;
+    }
+  }
 }
 
 // The scenario records no damage, so no scrub precedes the final check of all parity.

@@ -152,6 +152,18 @@ void MemoryDiskArray::replace_disk(DiskAddress address) {
   notify_listener();
 }
 
+void MemoryDiskArray::hide_original_disk(DiskAddress address) {
+  set_disk_available(address, false);
+  hidden_disks_[address] = disks_.at(address);
+  replace_disk(address);
+}
+
+void MemoryDiskArray::restore_original_disk(DiskAddress address) {
+  set_disk_available(address, false);
+  disks_[address] = std::move(hidden_disks_.extract(address).mapped());
+  set_disk_available(address, true);
+}
+
 void MemoryDiskArray::roll_back_disk(DiskAddress address, DiskImage image) {
   set_disk_available(address, false);
   set_disk_image(address, std::move(image));

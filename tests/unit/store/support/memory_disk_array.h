@@ -58,6 +58,10 @@ class MemoryDiskArray final : public DiskArray {
   void set_shelf_frozen(size_t shelf_index, bool is_frozen);
   // Installs an empty, available disk with a new ID. address may be an unused slot.
   void replace_disk(DiskAddress address);
+  // Like replace_disk(), but keeps the original for restore_original_disk(), which destroys the
+  // replacement.
+  void hide_original_disk(DiskAddress address);
+  void restore_original_disk(DiskAddress address);
   // Restores a result of get_disk_image(), makes the disk available and sets has_lost_writes.
   void roll_back_disk(DiskAddress address, DiskImage image);
   void clear_lost_writes();
@@ -102,6 +106,7 @@ class MemoryDiskArray final : public DiskArray {
   Options options_;
   Counters counters_;
   std::map<DiskAddress, Disk> disks_;
+  std::map<DiskAddress, Disk> hidden_disks_;
   OperationMap operations_;
   std::unique_ptr<Timer> completion_timer_;
   std::array<std::unique_ptr<Timer>, kShelfCount> freeze_timers_;  // Null unless frozen.

@@ -1,0 +1,80 @@
+#include "store/stripes/replacement_controller.h"
+
+#include "base/test_hooks.h"
+
+namespace pairstore::stripes {
+namespace {
+
+constexpr Duration kReplacementRetryInterval = std::chrono::milliseconds(500);
+
+}  // namespace
+
+ReplacementController::ReplacementController(StoreEnvironment& environment, DiskTable& disks,
+                                             const SegmentTable& table, Callback<> on_invalidation)
+    : environment_(environment),
+      disks_(disks),
+      table_(table),
+      on_invalidation_(std::move(on_invalidation)),
+      retry_timer_(environment.runtime.create_timer([this] {
+        reinstalled_disks_.reset();
+        start_safe_rebuilds();
+      })) {}
+
+bool ReplacementController::is_required(size_t disk_index) const {
+  return table_.depends_on_disk(disk_index, disks_.select_disks(&Disk::is_intact));
+}
+
+// Data that is written next must survive if the originals return in place of all the candidates.
+bool ReplacementController::can_rebuild_together(const DiskMask& candidates) const {
+  if (table_.get_segments().empty()) return true;  // The pool is new.
+  return disks_.count_columns(candidates) <= table_.get_geometry().columns_per_shelf &&
+         disks_.has_write_quorum(disks_.select_disks(&Disk::is_intact));
+}
+
+void ReplacementController::start_safe_rebuilds() {
+  const DiskMask candidates = disks_.select_disks([](const Disk& disk) {
+    return disk.needs_rebuild() &&
+           (disk.is_replaced ? disk.state.is_available : disk.is_in_service());
+  });
+  if (candidates.none()) return;
+  if (!retry_timer_->is_pending()) retry_timer_->start(kReplacementRetryInterval);
+  // The decision comes first, because an invalidated disk counts as intact.
+  DiskMask safe_disks = can_rebuild_together(candidates) ? candidates : DiskMask();
+  for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
+    if (safe_disks[index] && is_required(index)) safe_disks.reset(index);
+  }
+  if (is_mutation_enabled("original-disk-wait")) safe_disks = candidates;
+  if (safe_disks != candidates) record_probe("stripes.original_disk_awaited");
+
+  const uint32_t previous_generation = disks_.get_generation();
+  for (size_t index = 0; index < disks_.get_disk_count(); ++index) {
+    if (!safe_disks[index]) continue;
+    if (disks_.get_disk(index).is_replaced) {
+      disks_.invalidate_disk(index);
+    } else if (!reinstalled_disks_[index]) {
+      // A new disk ID makes every owner, now or later, rebuild the disk.
+      record_probe("stripes.disk_reinstalled");
+      reinstalled_disks_.set(index);
+      environment_.disks.reinstall_disk(get_disk_address(index),
+                                        table_.get_geometry().get_disk_size());
+    }
+  }
+  if (disks_.get_generation() != previous_generation) on_invalidation_();
+}
+
+Status ReplacementController::accept_replacement(size_t disk_index, bool accepts_data_loss) {
+  const Disk& disk = disks_.get_disk(disk_index);
+  if (!disk.state.is_available || !disk.is_replaced) return {};
+  if (is_required(disk_index)) {
+    if (!accepts_data_loss) return make_required_disk_error(disks_.get_disk_name(disk_index));
+    environment_.logger.make_event_logger("loss").log_warning(
+        "an operator has given up the data that depends on the original of disk {}",
+        disks_.get_disk_name(disk_index));
+  }
+  disks_.invalidate_disk(disk_index);
+  on_invalidation_();
+  environment_.request_checkpoint();
+  return {};
+}
+
+}  // namespace pairstore::stripes

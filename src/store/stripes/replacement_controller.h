@@ -1,0 +1,34 @@
+#pragma once
+
+#include "store/stripes/segment_table.h"
+
+namespace pairstore::stripes {
+
+// Decides when a disk that is replaced, rolled back or too small is given up and rebuilt. A shelf
+// creates an empty file for each absent one, so a replacement may only hide an intact original.
+class ReplacementController {
+ public:
+  // on_invalidation runs after disks were invalidated.
+  ReplacementController(StoreEnvironment& environment, DiskTable& disks, const SegmentTable& table,
+                        Callback<> on_invalidation);
+
+  // Starts each rebuild that is safe, and retries the others periodically. Requires that every
+  // segment is restored.
+  void start_safe_rebuilds();
+  // See DiskManager.
+  Status accept_replacement(size_t disk_index, bool accepts_data_loss);
+  // True if some data is not readable from the other disks.
+  [[nodiscard]] bool is_required(size_t disk_index) const;
+
+ private:
+  [[nodiscard]] bool can_rebuild_together(const DiskMask& candidates) const;
+
+  StoreEnvironment& environment_;
+  DiskTable& disks_;
+  const SegmentTable& table_;
+  Callback<> on_invalidation_;
+  DiskMask reinstalled_disks_;  // Since retry_timer_ last expired.
+  std::unique_ptr<Timer> retry_timer_;
+};
+
+}  // namespace pairstore::stripes
