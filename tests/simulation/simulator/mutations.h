@@ -18,6 +18,8 @@ inline constexpr auto kMutations = std::to_array<Mutation>({
     "journal-scrub",
     "journal-verification",
     "log-disk-generation",
+    "log-record-merge",
+    "log-tail-check",
     "mailbox-write-back",
     "map-page-detachment",
     "mirror-wait",
