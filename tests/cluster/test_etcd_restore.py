@@ -85,7 +85,8 @@ def test_every_later_change_stands(cluster, backup):
 
     for command in ("volume delete deleted", "volume delete recreated", "host delete db2",
                     "volume resize resized --size 2M", "snapshot create resized@first",
-                    "volume move moved --to pair1-a", "token revoke revoked", "token revoke reused"):
+                    "volume move moved --to pair1-a", "token revoke revoked",
+                    "token revoke reused"):
         cluster.run(*command.split())
     for name in ("created", "recreated"):
         cluster.create_volume(name, "1M", "pair1-b")
