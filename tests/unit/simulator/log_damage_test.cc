@@ -40,8 +40,8 @@ class LoggedPair {
     get_test_hooks().probe_counts.clear();
     get_test_hooks().mutation = mutation;
     EXPECT_TRUE(cluster.wait_until_healthy());
-    EXPECT_TRUE(world.run_task(client.open_session()));
-    volume_id = world.run_task(create_volume(client, "volume", kMiB)).value();
+    EXPECT_TRUE(world.run_task(client_.open_session()));
+    volume_id_ = world.run_task(create_volume(client_, "volume", kMiB)).value();
     world.run_for(1s);
   }
   LoggedPair(const LoggedPair&) = delete;
@@ -63,7 +63,7 @@ class LoggedPair {
     ASSERT_TRUE(
         cluster.poll_until([&] { return read_newest_record(cluster).version() > version; }));
     world.run_for(5ms);
-    data = draw_bytes(kLoggedWriteCount * kBlockSize);
+    data_ = draw_bytes(kLoggedWriteCount * kBlockSize);
     for (size_t index = 0; index < kLoggedWriteCount; ++index) write_block(index, get_block(index));
     if (is_mailbox_current) world.run_for(1s);
     for (size_t index = 0; index < kControllerCount; ++index) {
@@ -76,14 +76,14 @@ class LoggedPair {
       cluster.get_shelf(index).power_off();
       if (const auto offset = find_payload(get_log(index), kLastWriteIndex)) {
         holders.push_back(index);
-        first_offset = *offset - sizeof(RecordHeader) - (kLastWriteIndex * kGroupSize);
+        first_offset_ = *offset - sizeof(RecordHeader) - (kLastWriteIndex * kGroupSize);
       } else {
         spare = index;
       }
     }
     ASSERT_EQ(holders.size(), kShelfMajority);
     ASSERT_EQ(read_newest_record(cluster).committed().offset(),
-              first_offset + (is_mailbox_current ? kLoggedWriteCount * kGroupSize : 0));
+              first_offset_ + (is_mailbox_current ? kLoggedWriteCount * kGroupSize : 0));
   }
 
   JournalFile get_log(size_t shelf_index) {
@@ -107,7 +107,7 @@ class LoggedPair {
 
   void damage_write(const JournalFile& copy, size_t write_index, LogDamage damage) const {
     SimulatedFile& file = copy.get_file();
-    const uint64_t offset = copy.ring_offset + first_offset + (write_index * kGroupSize);
+    const uint64_t offset = copy.ring_offset + first_offset_ + (write_index * kGroupSize);
     const auto flip_bit = [&](uint64_t byte_index) {
       Bytes bytes = file.read_bytes(offset + byte_index, 1);
       bytes[0] ^= std::byte{4};
@@ -150,8 +150,8 @@ class LoggedPair {
     // The writer would refuse a pool that lacks its writes.
     PoolClient& reader = cluster.add_client("reader");
     EXPECT_TRUE(world.run_task(reader.open_session()));
-    const Bytes bytes = world.run_task(read_volume(reader, volume_id, 0, data.size())).value();
-    return (std::ranges::mismatch(bytes, data).in1 - bytes.begin()) / kBlockSize;
+    const Bytes bytes = world.run_task(read_volume(reader, volume_id_, 0, data_.size())).value();
+    return (std::ranges::mismatch(bytes, data_).in1 - bytes.begin()) / kBlockSize;
   }
 
   void expect_wait(const std::string& obstacle) {
@@ -181,11 +181,11 @@ class LoggedPair {
   }
 
   [[nodiscard]] Bytes get_block(size_t index) const {
-    return copy_bytes(ByteSpan(data).subspan(index * kBlockSize, kBlockSize));
+    return copy_bytes(ByteSpan(data_).subspan(index * kBlockSize, kBlockSize));
   }
 
   void write_block(size_t index, const Bytes& bytes) {
-    ASSERT_TRUE(world.run_task(write_volume(client, volume_id, index * kBlockSize, bytes)));
+    ASSERT_TRUE(world.run_task(write_volume(client_, volume_id_, index * kBlockSize, bytes)));
   }
 
   [[nodiscard]] std::optional<uint64_t> find_payload(const JournalFile& copy,
@@ -196,10 +196,10 @@ class LoggedPair {
     return payload.begin() - ring.begin();
   }
 
-  PoolClient& client = cluster.add_client("host");
-  VolumeId volume_id = 0;
-  Bytes data;
-  uint64_t first_offset = 0;
+  PoolClient& client_ = cluster.add_client("host");
+  VolumeId volume_id_ = 0;
+  Bytes data_;
+  uint64_t first_offset_ = 0;
 };
 
 class LogDamageKindTest : public testing::TestWithParam<std::tuple<LogDamage, bool>> {
