@@ -116,7 +116,8 @@ def start_nodes(cluster: Cluster, arguments: argparse.Namespace) -> None:
 
 
 def create_volumes(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    """On one machine: wait for the pools, and create one volume for each host."""
+    """On one machine: create the pools, and one volume for each host."""
+    cluster.run("pool", "create", *(pool["name"] for pool in cluster.get_pools()))
     pools = cluster.wait_for_pools(state="online", takeover_possible=True)
 
     def create_volume(index: int) -> None:

@@ -386,6 +386,20 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/DrainPlan'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/pools/{name}:
+    parameters:
+      - $ref: '#/components/parameters/Name'
+      - $ref: '#/components/parameters/RequestTimeout'
+    put:
+      summary: Create a pool of the cluster file on its running nodes, unless it exists
+      x-role: administrator
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewPool'}}}
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/PoolCreation'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/moves:
     parameters:
       - $ref: '#/components/parameters/RequestTimeout'
@@ -640,6 +654,17 @@ components:
       properties:
         volumes: {type: array, items: {$ref: '#/components/schemas/Volume'}}
         errors: {type: array, items: {type: string}, description: 'One for each pool that did not answer'}
+    NewPool:
+      type: object
+      additionalProperties: false
+      properties:
+        recreate: {type: boolean, description: Proceed although the catalog knows an earlier pool}
+    PoolCreation:
+      type: object
+      additionalProperties: false
+      required: [created]
+      properties:
+        created: {type: boolean, description: False if the pool already existed}
     NewMove:
       type: object
       additionalProperties: false

@@ -136,6 +136,9 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
       if (!result) co_return forward_error(result);
       co_return result->data_loss;
     }
+    case proto::AdminRequest::kCreatePool:
+      status = co_await coordinator_.create_pool(request.create_pool());
+      break;
     case proto::AdminRequest::kDropMirror:
       coordinator_.drop_mirror();
       break;

@@ -37,11 +37,14 @@ Coordinator::Coordinator(const Options& options)
             .replica = replica_,
             .shelves = shelves_,
             .store_worker = options.store_worker,
-            .partner = partner_},
+            .partner = partner_,
+            .creation_id_offset = creation_id_offset_},
       hosts_(options.hosts),
       standby_(node_, [this] { notify_change(); }),
       handover_policy_(node_, hosts_),
       condition_(options.runtime),
+      commit_timer_(options.runtime, options.pool.get_settings().detection.heartbeat_interval,
+                    [this] { update_commit_time(); }),
       task_(run_roles()) {}
 
 void Coordinator::add_mirror_connection(std::unique_ptr<Connection> connection) {
@@ -80,7 +83,8 @@ std::optional<TakeoverRequest> Coordinator::decide_operator_takeover() {
   const auto takeover = operator_takeover_.lock();
   if (!takeover || takeover->result || !standby_.get_mailbox_status()) return std::nullopt;
   takeover->request.observed_epoch = get_record().epoch();
-  const Status status = check_takeover_allowed(node_, get_record(), takeover->request);
+  Status status = node_.check_pool_created(get_record());
+  if (status) status = check_takeover_allowed(node_, get_record(), takeover->request);
   if (status) return takeover->request;
   takeover->result = forward_error(status);
   condition_.notify_all();
@@ -105,7 +109,9 @@ Task<> Coordinator::own_pool(const TakeoverRequest& request) {
     logger_.log_warning("could not take the pool: {}", cause.message);
   }
   if (cause.code == ErrorCode::kReservationConflict) record_probe("owner.reservation_conflict");
+  const proto::MailboxRecord last_record = ownership_->get_mailbox().get_record();
   ownership_.reset();
+  if (replica_.is_outdated) discard_outdated_replica(last_record);
   is_handover_requested_ = false;
   standby_.resume(served_record, cause);
   partner_.publish_status();
@@ -125,6 +131,7 @@ Task<> Coordinator::take_and_serve_pool(const TakeoverRequest& request) {
     co_return;
   }
   partner_.publish_status();
+  condition_.notify_all();
   co_await serve_until_handover();
 }
 
@@ -152,6 +159,27 @@ Task<> Coordinator::serve_until_handover() {
   record_probe("handover.shelves_cut_off");
   ownership_->end_epoch({.code = ErrorCode::kUnavailable,
                          .message = "only the partner reaches a majority of the shelves"});
+}
+
+void Coordinator::update_commit_time() {
+  if (observed_commit_ != replica_.committed) replica_.commit_time = observation_time_;
+  observed_commit_ = replica_.committed;
+  observation_time_ = node_.runtime.get_time();
+}
+
+// Records that were appended after the revert have the epoch and LSNs of acknowledged ones, and
+// could make this chain the newest.
+void Coordinator::discard_outdated_replica(const proto::MailboxRecord& record) {
+  JournalRing& ring = replica_.get_ring();
+  const JournalPosition committed =
+      std::max(replica_.committed, decode_position(record.committed()));
+  if (replica_.is_indexed && ring.contains(committed)) {
+    ring.truncate_suffix(committed);
+    ring.erase_next_header();
+  }
+  replica_.journal.revoke_journal_id(node_.runtime);
+  replica_.is_indexed = replica_.is_outdated = false;
+  hosts_.set_pool_state(nullptr);
 }
 
 const proto::MailboxRecord& Coordinator::get_record() const {

@@ -40,6 +40,7 @@ class Coordinator {
   [[nodiscard]] proto::PoolStatus get_status() const;
   Task<Status> hand_over(const proto::AdminRequest::HandOver& options);
   Task<Result<TakeoverResult>> take_over(const proto::AdminRequest::TakeOver& options);
+  Task<Status> create_pool(const proto::AdminRequest::CreatePool& options);
   void drop_mirror();
   Task<Status> test_alert();
   // The result is valid until control returns to the event loop.
@@ -67,6 +68,8 @@ class Coordinator {
   // Cancelled when the epoch ends.
   Task<> take_and_serve_pool(const TakeoverRequest& request);
   Task<> serve_until_handover();
+  void update_commit_time();
+  void discard_outdated_replica(const proto::MailboxRecord& record);
 
   [[nodiscard]] bool is_serving() const { return ownership_ && ownership_->is_serving(); }
   [[nodiscard]] proto::PeerStatus get_peer_status() const;
@@ -77,6 +80,7 @@ class Coordinator {
   JournalReadService journal_reads_{replica_.get_ring()};
   ShelfClients shelves_;
   PartnerMonitor partner_;
+  std::optional<uint32_t> creation_id_offset_;
   NodeContext node_;
   HostFrontEnd& hosts_;
   Standby standby_;
@@ -90,6 +94,10 @@ class Coordinator {
   Status handover_veto_;
   // The last epoch that an operator has ended on the home owner.
   std::optional<Epoch> planned_takeover_epoch_;
+  // As of the last call of update_commit_time().
+  JournalPosition observed_commit_;
+  TimePoint observation_time_;
+  PeriodicTimer commit_timer_;
   std::unique_ptr<Ownership> ownership_;
   Task<> task_;
 };

@@ -1,4 +1,6 @@
 // The Coordinator's operator requests.
+#include <absl/cleanup/cleanup.h>
+
 #include "ha/coordinator.h"
 
 namespace pairstore {
@@ -6,6 +8,10 @@ namespace {
 
 // How many detection.peer_timeout periods an operator's request waits for a change of owner.
 constexpr int kRequestTimeoutPeriods = 12;
+// Of a random MailboxRecord.id_offset. The minimum exceeds the IDs of pools that started at 1, and
+// the maximum leaves half of all IDs.
+constexpr uint32_t kMinIdOffset = 1U << 28U;
+constexpr uint32_t kMaxIdOffset = 1U << 31U;
 
 proto::PoolStatus::ShelfState get_shelf_state(const ShelfReservation& reservation,
                                               size_t shelf_index) {
@@ -39,6 +45,7 @@ proto::PoolStatus Coordinator::get_status() const {
   status.set_session_count(node_.replica.state.get_sessions().get_session_count());
   for (const auto& shelf : shelves_) status.add_shelf_problems(shelf->get_problem());
   if (!is_serving()) {
+    status.set_is_awaiting_creation(standby_.get_mailbox_status() && get_record().epoch() == 0);
     status.set_takeover_obstacle(standby_.describe_obstacle());
     if (const Status& readiness = standby_.get_readiness(); !readiness) {
       status.set_takeover_obstacle_code(std::to_underlying(readiness.error().code));
@@ -128,6 +135,26 @@ Task<Result<TakeoverResult>> Coordinator::take_over(const proto::AdminRequest::T
                                   node_.get_name(), get_message(standby_.get_mailbox_status()));
   }
   co_return takeover->result.value_or(TakeoverResult());
+}
+
+Task<Status> Coordinator::create_pool(const proto::AdminRequest::CreatePool& options) {
+  if (!node_.is_home_owner()) {
+    co_return make_error(ErrorCode::kNotOwner, "only the home owner, {}, creates the pool",
+                         node_.get_partner_name());
+  }
+  if (creation_id_offset_) {
+    co_return make_error(ErrorCode::kUnavailable, "another request is creating the pool");
+  }
+  const uint64_t offset = node_.runtime.generate_random() % (kMaxIdOffset - kMinIdOffset);
+  creation_id_offset_ = options.is_new_cluster() ? 0 : kMinIdOffset + offset;
+  const absl::Cleanup end_request = [this] { creation_id_offset_.reset(); };
+  notify_change();
+  co_await condition_.wait_until(
+      [this] { return get_record().epoch() != 0; },
+      kRequestTimeoutPeriods * node_.get_settings().detection.peer_timeout);
+  if (get_record().epoch() != 0) co_return Status();
+  co_return make_error(ErrorCode::kTimeout, "{} could not create the pool in time. {}",
+                       node_.get_name(), get_message(standby_.get_readiness()));
 }
 
 Task<Result<TakeoverResult>> Coordinator::discard_damaged_ranges() {

@@ -18,6 +18,8 @@ struct NodeContext {
   ShelfClients& shelves;
   StoreWorker& store_worker;
   PartnerMonitor& partner;
+  // Set while an operator asks for the pool's creation: its MailboxRecord.id_offset.
+  const std::optional<uint32_t>& creation_id_offset;
 
   [[nodiscard]] const Settings& get_settings() const { return pool.get_settings(); }
   [[nodiscard]] const std::string& get_name() const {
@@ -25,6 +27,14 @@ struct NodeContext {
   }
   [[nodiscard]] const std::string& get_partner_name() const {
     return pool.get_pair().controllers[1 - controller_index].name;
+  }
+  // Fails if record is that of a pool that does not exist, unless an operator is creating it.
+  [[nodiscard]] Status check_pool_created(const proto::MailboxRecord& record) const {
+    if (record.epoch() != 0 || creation_id_offset) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "all three shelves are empty; if the pool has existed, mount the nodes' "
+                      "directories and restart them; if it is new, run `pairstore pool create {}`",
+                      pool.get_pool().name);
   }
   [[nodiscard]] bool is_home_owner() const {
     return controller_index == pool.get_pool().home_owner_index;

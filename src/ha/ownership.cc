@@ -44,7 +44,7 @@ Ownership::Ownership(const NodeContext& node, Callback<> on_end)
     : node_(node),
       on_end_(std::move(on_end)),
       condition_(node.runtime),
-      mailbox_(node.runtime, node.pool, node.shelves, node.replica.journal, make_reservation(node),
+      mailbox_(node, make_reservation(node),
                {.on_shelf_change = [this](size_t index) { handle_shelf_change(index); },
                 .on_check_confirmed = [this] { handle_replication_progress(); },
                 .on_failure = [this](const Error& error) { end_epoch(error); }}) {}
@@ -138,6 +138,7 @@ void Ownership::start_serving(ReplySink& reply_sink) {
   lifetime.set_follows_data_loss(mailbox_.get_record().data_loss_epoch() != 0);
   lifetime.set_withholds_duplicate_writes(
       !node_.pool.get_settings().upgrade.allow_duplicate_writes);
+  lifetime.set_id_offset(mailbox_.get_record().id_offset());
   lifetime.set_seed(node_.runtime.generate_uuid().to_bytes());
   server_ = std::make_unique<PoolServer>(PoolServer::Dependencies{
       .clock = node_.runtime,

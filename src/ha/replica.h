@@ -23,6 +23,10 @@ struct Replica {
   bool is_indexed = false;
   // If is_indexed: a position in the ring that is known to be committed.
   JournalPosition committed;
+  // A time shortly before committed last changed.
+  TimePoint commit_time;
+  // The process was reverted to an earlier state, and may have appended records to it since.
+  bool is_outdated = false;
 };
 
 }  // namespace pairstore

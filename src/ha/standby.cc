@@ -85,7 +85,7 @@ std::optional<TakeoverRequest> Standby::decide_takeover() {
     }
     return std::nullopt;
   }
-  if (now < next_attempt_time_) return std::nullopt;
+  if (now < next_attempt_time_ || !node_.check_pool_created(record_)) return std::nullopt;
   const bool is_retry = takeover_error_ && mailbox_status_ &&
                         check_takeover_allowed(node_, record_, {}) && check_shelves(record_);
   if (!readiness_ && !is_retry) return std::nullopt;
@@ -204,6 +204,7 @@ Status Standby::check_shelves(const proto::MailboxRecord& record) const {
 }
 
 Task<Status> Standby::evaluate_readiness(const proto::MailboxRecord& record) {
+  if (Status status = node_.check_pool_created(record); !status) co_return status;
   if (Status status = check_takeover_allowed(node_, record, {}); !status) co_return status;
   if (Status status = check_shelves(record); !status) co_return status;
   if (takeover_error_) co_return std::unexpected(*takeover_error_);

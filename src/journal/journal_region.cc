@@ -60,9 +60,7 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
                       path, controller_name);
   } else if (header.boot_id != runtime.get_boot_id() && header.is_closed == 0) {
     record_probe("journal.distrusted_after_reboot");
-    header.journal_id = generate_journal_id(runtime);
-    header.acknowledged = {};
-    header.retained_journal_id = 0;
+    region.revoke_journal_id(runtime);
   }
   region.controller_name_crc_ = controller_name_crc;
   // A crash must not leave the new boot ID beside the distrusted journal ID.
@@ -79,6 +77,13 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
 void JournalRegion::set_journal_id(uint64_t journal_id) {
   header_.journal_id = journal_id;
   header_.controller_name_crc = controller_name_crc_;
+  save_header();
+}
+
+void JournalRegion::revoke_journal_id(Runtime& runtime) {
+  header_.journal_id = generate_journal_id(runtime);
+  header_.acknowledged = {};
+  header_.retained_journal_id = 0;
   save_header();
 }
 

@@ -26,6 +26,8 @@ class JournalRegion {
   // A region of release 0.1.0 does not name its controller, and may be the partner's. It gets this
   // controller's name only from set_journal_id() or record_ownership().
   void set_journal_id(uint64_t journal_id);
+  // Call if the ring may lack records that were written to it under its current ID.
+  void revoke_journal_id(Runtime& runtime);
   void record_ownership(const Uuid& pool_uuid);
   [[nodiscard]] bool has_controller_name() const { return header_.controller_name_crc != 0; }
   // An earlier ID whose committed records the ring still holds, or 0.

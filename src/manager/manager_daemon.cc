@@ -47,7 +47,8 @@ Result<Json> handle_request_locally(const ClusterConfig& cluster, ApiRequest req
   if (!is_volume_route || request.method != "GET") {
     if (const Status status = check_administrator(cluster); !status) return forward_error(status);
   }
-  if (!is_volume_route && !request.path.starts_with("/v1/hosts")) {
+  if (!is_volume_route && !request.path.starts_with("/v1/hosts") &&
+      !request.path.starts_with("/v1/pools")) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "this command needs a manager; add [[managers]] and [[etcd]] tables to {}",
                       cluster.path);

@@ -19,6 +19,7 @@ def pair(request: pytest.FixtureRequest, unstarted_cluster: Cluster) -> Iterator
     is_preallocated = request.node.get_closest_marker("preallocated") is not None
     with contextlib.closing(Network(MACHINES)) as network, unstarted_cluster:
         isolated_pair = IsolatedPair(unstarted_cluster, network, settings, is_preallocated)
+        isolated_pair.create_pools()
         isolated_pair.return_pools_home()
         yield isolated_pair
 

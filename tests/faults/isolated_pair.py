@@ -99,6 +99,10 @@ class IsolatedPair:
     def wait_for_shelf(self, shelf: str, state: str) -> None:
         wait_until(lambda: self.cluster.get_node(shelf)["state"] == state, f"{shelf} is {state}")
 
+    def create_pools(self) -> None:
+        self.start_nodes(*SHELVES, *CONTROLLERS)
+        self.cluster.run("pool", "create", "pair0")
+
     def restore_redundancy(self) -> None:
         """Heal the network, start every node, and wait until the pair can survive any failure."""
         self.network.heal()

@@ -2,6 +2,7 @@
 
 #include "cli/deployment/config_generator.h"
 #include "controller/pool_node.h"
+#include "manager/admin/pool_creation.h"
 #include "shelf/server/shelf_server.h"
 
 namespace pairstore::fuzz {
@@ -41,6 +42,8 @@ void FuzzCluster::start_pair() {
   for (size_t index = 0; index < kShelfCount; ++index) start_shelf(index);
   const PoolNode& node = start_controller(owner_, 0);
   start_controller(world_.add_process("partner"), 1);
+  PAIRSTORE_CHECK(
+      run_task(create_pool(host_, get_pool(), /*is_new_cluster=*/true, std::chrono::seconds(10))));
 
   proto::Command command;
   command.mutable_create_volume()->set_name(kVolumeName);

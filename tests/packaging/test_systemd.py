@@ -87,6 +87,7 @@ def test_services_from_installation_to_removal(machine):
     nodes = json.loads(machine.run("pairstore config nodes --json"))["nodes"]
     units = " ".join(node["unit"] for node in nodes)
     machine.run(f"systemctl enable --now {units}")
+    machine.run("until pairstore pool create pair0; do sleep 1; done")
     machine.wait_for_pools(takeover_possible=True)
     machine.run(f"""until pairstore volume list; do sleep 1; done
         pairstore test-alert pair0-a

@@ -15,6 +15,7 @@ void add_certificate_commands(Command& root);
 void add_snapshot_commands(Command& root);
 // Adds pair, catalog and rolling-restart.
 void add_pair_commands(Command& root);
+void add_pool_commands(Command& root);
 // Adds move, and subcommands of volume and pair, which must have been added.
 void add_move_commands(Command& root);
 void add_token_commands(Command& root);

@@ -10,7 +10,7 @@
 #include "config/private_file.h"
 #include "config/topology.h"
 #include "config/units.h"
-#include "manager/admin/pool_view.h"
+#include "manager/admin/pool_creation.h"
 #include "protocol/api/api_client.h"
 #include "runtime/linux/uring_runtime.h"
 #include "runtime/process/node_directory.h"
@@ -22,14 +22,19 @@ namespace fs = std::filesystem;
 
 constexpr Duration kStatusPollInterval = std::chrono::milliseconds(50);
 
-Status wait_for_pools(UringRuntime& runtime, const ClusterConfig& config, bool needs_redundancy,
-                      Duration timeout) {
+// Creates each pool whose nodes are all empty, and waits until every pool is online.
+Status bring_pools_online(UringRuntime& runtime, const ClusterConfig& config, bool is_new,
+                          Duration timeout) {
   std::string problems;
   const auto are_pools_ready = [&] {
     problems.clear();
     for (const PoolView& view :
          runtime.run_task(fetch_pool_views(runtime, config, kDefaultStatusTimeout))) {
-      if (!needs_redundancy && view.get_server_index()) continue;
+      if (view.is_awaiting_creation()) {
+        // After a failure, the next view shows the cause.
+        std::ignore = runtime.run_task(create_pool(runtime, view.pool, is_new, timeout));
+      }
+      if (!is_new && view.get_server_index()) continue;
       const std::string problem = view.get_redundancy_problem();
       if (!problem.empty())
         problems += fmt::format("\n  {} {}", view.pool.get_pool().name, problem);
@@ -59,7 +64,7 @@ Status LocalCluster::start_cluster(const GeneratorOptions& options, Duration tim
   if (!started) return started;
   const Result<ClusterConfig> config = load_cluster_config(cluster_file_);
   if (!config) return forward_error(config);
-  Status ready = wait_for_pools(**runtime, *config, is_new, timeout);
+  Status ready = bring_pools_online(**runtime, *config, is_new, timeout);
   if (!ready || config->managers.empty()) return ready;
   const auto pairs = send_api_request(*config, {.method = "POST", .path = "/v1/catalog/rebuild"});
   return pairs ? Status() : forward_error(pairs);
@@ -76,7 +81,7 @@ Result<std::string> LocalCluster::add_pair(Duration timeout) const {
   addition.pairs = {config->pairs.back()};
   Status status = write_cluster_file(*config, cluster_file_);
   if (status) status = processes_.start_nodes(list_nodes(addition));
-  if (status) status = wait_for_pools(**runtime, addition, /*needs_redundancy=*/true, timeout);
+  if (status) status = bring_pools_online(**runtime, addition, /*is_new=*/true, timeout);
   if (!status) return forward_error(status);
   const std::string& name = config->pairs.back().name;
   const auto added =

@@ -11,8 +11,9 @@ class LocalCluster {
  public:
   explicit LocalCluster(const std::filesystem::path& directory);
 
-  // Creates the cluster if necessary, starts every node that is not running, and waits until the
-  // pools are online, and in sync if the cluster is new. A changed option restarts running nodes.
+  // Creates the cluster and its pools if necessary, starts every node that is not running, and
+  // waits until the pools are online, and in sync if the cluster is new. A changed option restarts
+  // running nodes.
   [[nodiscard]] Status start_cluster(const GeneratorOptions& options, Duration timeout) const;
   [[nodiscard]] Status stop_cluster() const;
   // Starts one more pair, adds it to the service and returns its name.

@@ -139,6 +139,7 @@ void PartnerMonitor::handle_heartbeat(FrameType type, ByteSpan body) {
   }
   incoming_connection_->send_frame(FrameType::kPeerStatusAck, {});
   incoming_inactivity_.record_activity();
+  ++heartbeat_count_;
   const bool has_changed =
       !status_ || get_takeover_inputs(*status_) != get_takeover_inputs(*status);
   if (!status_) logger_.log_info("the link to {} is up", partner_endpoint_.node_name);

@@ -34,6 +34,7 @@ class PartnerMonitor {
 
   // The partner's last heartbeat, or nullopt if the link is silent.
   [[nodiscard]] const std::optional<proto::PeerStatus>& get_status() const { return status_; }
+  [[nodiscard]] uint64_t get_heartbeat_count() const { return heartbeat_count_; }
   // Describes the watchdog's alert about the partner's current incarnation, if there is one.
   [[nodiscard]] std::optional<std::string_view> get_alert() const;
   // True if the alert is about a hang that a pool's work can have caused.
@@ -70,6 +71,7 @@ class PartnerMonitor {
   std::unique_ptr<Connection> incoming_connection_;
   InactivityTimer incoming_inactivity_;
   std::optional<proto::PeerStatus> status_;
+  uint64_t heartbeat_count_ = 0;
   TimePoint status_change_time_;
 
   std::unique_ptr<Connection> watchdog_connection_;

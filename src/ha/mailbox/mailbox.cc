@@ -25,17 +25,21 @@ uint64_t get_majority_value(std::array<uint64_t, kShelfCount> values) {
   return values[kShelfMajority - 1];
 }
 
-Mailbox::Mailbox(Runtime& runtime, const PoolLocator& pool, ShelfClients& shelves,
-                 JournalRegion& journal, proto::Reservation reservation, Callbacks callbacks)
-    : runtime_(runtime),
-      pool_(pool),
-      journal_(journal),
+Mailbox::Mailbox(const NodeContext& node, proto::Reservation reservation, Callbacks callbacks)
+    : node_(node),
+      runtime_(node.runtime),
+      pool_(node.pool),
+      journal_(node.replica.journal),
       callbacks_(std::move(callbacks)),
-      condition_(runtime),
-      reservation_(shelves, assign_next_epoch(std::move(reservation), shelves),
+      condition_(runtime_),
+      reservation_(node.shelves, assign_next_epoch(std::move(reservation), node.shelves),
                    {.on_shelf_change = [this](size_t index) { handle_shelf_change(index); },
-                    .on_conflict = [this](const Error& error) { callbacks_.on_failure(error); }}),
-      heartbeat_timer_(runtime, pool.get_settings().detection.heartbeat_interval,
+                    .on_conflict = [this](const Error& error) { callbacks_.on_failure(error); },
+                    .on_session_held = [this](size_t index) { handle_held_session(index); }}),
+      revert_detector_(node, reservation_, record_,
+                       {.can_vote = std::bind_front(&Mailbox::can_vote, this),
+                        .on_revert = [this](const Error& error) { callbacks_.on_failure(error); }}),
+      heartbeat_timer_(runtime_, pool_.get_settings().detection.heartbeat_interval,
                        [this] { send_heartbeat(); }) {}
 
 Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
@@ -67,7 +71,13 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
     co_return status;
   }
 
+  if (Status created = node_.check_pool_created(quorum->record); !created) co_return created;
+
   record_ = std::move(quorum->record);
+  if (record_.epoch() == 0) {
+    record_.set_id_offset(node_.creation_id_offset.value_or(0));
+    record_.set_feature_level(kThirdFeatureLevel);  // An earlier release would ignore id_offset.
+  }
   adopted_version_ = get_record_version(record_);
   if (record_.pool_uuid().empty()) record_.set_pool_uuid(runtime_.generate_uuid().to_bytes());
   if (record_.cluster_uuid().empty()) record_.set_cluster_uuid(pool_.cluster->uuid.to_bytes());
@@ -89,7 +99,7 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch) {
     }
     handle_shelf_change(index);
   }
-  co_return Status();
+  co_return co_await revert_detector_.verify_replica(quorum->voters);
 }
 
 // True if a connected shelf that is known to hold a newer record has not been reserved yet.
@@ -181,6 +191,14 @@ void Mailbox::start_check(uint64_t check_id) {
   send_broadcast(checks_);
 }
 
+void Mailbox::handle_held_session(size_t shelf_index) {
+  if (adopted_version_) {
+    revert_detector_.verify_session(shelf_index);
+  } else {
+    reservation_.admit_session(shelf_index);
+  }
+}
+
 void Mailbox::handle_shelf_change(size_t shelf_index) {
   condition_.notify_all();
   if (!adopted_version_) return;
@@ -219,10 +237,13 @@ Status Mailbox::evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfSt
     return make_error(ErrorCode::kReservationConflict,
                       "a slower shelf holds a newer mailbox record");
   }
-  if (held_version.version != 0 && held_version >= journal_.get_shelf_versions()[shelf_index]) {
-    reservation_.grant_vote(shelf_index);
-  }
+  if (can_vote(shelf_index, state)) reservation_.grant_vote(shelf_index);
   return {};
+}
+
+bool Mailbox::can_vote(size_t shelf_index, const proto::ShelfState& state) const {
+  const RecordVersion held_version = get_record_version(decode_mailbox_record(state));
+  return held_version.version != 0 && held_version >= journal_.get_shelf_versions()[shelf_index];
 }
 
 void Mailbox::record_log_disk_id(size_t shelf_index) {
@@ -241,6 +262,7 @@ void Mailbox::send_broadcast_request(Broadcast& broadcast, size_t shelf_index) {
   broadcast.is_pending[shelf_index] = true;
   const bool is_write = &broadcast == &writes_;
   const std::array payload{is_write ? view_as_bytes(encoded_record_) : ByteSpan()};
+  if (is_write) revert_detector_.record_mailbox_write(payload[0]);
   reservation_.send_request(
       shelf_index,
       {.opcode = is_write ? ShelfOpcode::kWriteMailbox : ShelfOpcode::kCheckReservation}, payload,
@@ -260,6 +282,7 @@ void Mailbox::handle_acknowledgement(Broadcast& broadcast, size_t shelf_index, u
   const uint64_t previous =
       std::exchange(broadcast.confirmed, get_majority_value(broadcast.acknowledged));
   if (&broadcast == &writes_) {
+    revert_detector_.record_confirmation(broadcast.confirmed);
     journal_.get_shelf_versions()[shelf_index] = {.epoch = reservation_.get_epoch(),
                                                   .version = number};
     journal_.save_header();

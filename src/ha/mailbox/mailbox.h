@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "ha/mailbox/mailbox_quorum.h"
+#include "ha/mailbox/revert_detector.h"
 #include "runtime/condition.h"
 #include "shelf/client/shelf_reservation.h"
 
@@ -24,8 +25,7 @@ class Mailbox {
   };
 
   // Chooses an epoch higher than any that the shelf clients have seen, and sends nothing.
-  Mailbox(Runtime& runtime, const PoolLocator& pool, ShelfClients& shelves, JournalRegion& journal,
-          proto::Reservation reservation, Callbacks callbacks);
+  Mailbox(const NodeContext& node, proto::Reservation reservation, Callbacks callbacks);
 
   // Ends the prepare phase that reserve_shelves() has started: waits for a reserved majority and
   // adopts its newest record.
@@ -63,7 +63,9 @@ class Mailbox {
 
   [[nodiscard]] bool is_newer_record_pending(const proto::MailboxRecord& record) const;
   Task<Status> confirm_reservations(std::bitset<kShelfCount> voters);
+  void handle_held_session(size_t shelf_index);
   void handle_shelf_change(size_t shelf_index);
+  [[nodiscard]] bool can_vote(size_t shelf_index, const proto::ShelfState& state) const;
   Status evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfState& state);
   void record_log_disk_id(size_t shelf_index);
   void send_broadcast(Broadcast& broadcast);
@@ -73,6 +75,7 @@ class Mailbox {
   void send_heartbeat();
   void check_repairing_sessions();
 
+  const NodeContext& node_;
   Runtime& runtime_;
   PoolLocator pool_;
   JournalRegion& journal_;
@@ -94,6 +97,7 @@ class Mailbox {
 
   Condition condition_;
   ShelfReservation reservation_;
+  RevertDetector revert_detector_;
   PeriodicTimer heartbeat_timer_;
 };
 

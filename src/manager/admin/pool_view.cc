@@ -108,7 +108,14 @@ const proto::PoolStatus& PoolView::get_best_reply() const {
   return proto::PoolStatus::default_instance();
 }
 
+bool PoolView::is_awaiting_creation() const {
+  return record.epoch() == 0 && std::ranges::all_of(replies, [](const auto& reply) {
+           return reply && reply->is_awaiting_creation();
+         });
+}
+
 std::string PoolView::get_offline_reason() const {
+  if (is_awaiting_creation()) return get_best_reply().takeover_obstacle();
   if (get_server_index()) return explain_missing_shelf_majority(*this);
   if (is_owner_unreachable) return "";
   if (!replies[0] && !replies[1]) {

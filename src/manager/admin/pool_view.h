@@ -28,6 +28,8 @@ struct PoolView {
   [[nodiscard]] std::optional<size_t> get_server_index() const;
   // Returns the reply of the serving controller, or else any reply, or else an empty message.
   [[nodiscard]] const proto::PoolStatus& get_best_reply() const;
+  // True if both controllers report that the pool has not been created.
+  [[nodiscard]] bool is_awaiting_creation() const;
   // Empty exactly if the pool is online.
   [[nodiscard]] std::string get_offline_reason() const;
   // Why the owner's partner could not take the pool now. Empty if it could.

@@ -20,6 +20,7 @@ std::vector<Route> list_host_routes();
 std::vector<Route> list_mapping_routes();
 std::vector<Route> list_snapshot_routes();
 std::vector<Route> list_pair_routes();
+std::vector<Route> list_pool_routes();
 std::vector<Route> list_move_routes();
 std::vector<Route> list_token_routes();
 std::vector<Route> list_monitoring_routes();

@@ -34,6 +34,7 @@ const std::vector<Route>& get_routes() {
              list_mapping_routes,
              list_snapshot_routes,
              list_pair_routes,
+             list_pool_routes,
              list_move_routes,
              list_token_routes,
              list_monitoring_routes,

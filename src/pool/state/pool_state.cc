@@ -151,7 +151,7 @@ Status PoolState::open_session(const proto::OpenSession& request, Epoch epoch) {
   if (request.instance_name() == kStockInstanceName) {
     exports_.get_pinned_hosts().set_pinned(request.credential_id(), true);
   }
-  Status status = sessions_.open_session(request, epoch);
+  Status status = sessions_.open_session(request, epoch + catalog_.get_id_offset());
   if (status) access_.begin_session(sessions_.get_last_client_id(), request);
   return status;
 }

@@ -72,6 +72,7 @@ void VolumeCatalog::begin_lifetime(const proto::PoolLifetime& lifetime) {
   // It exceeds 1 if the record of an earlier lifetime was lost too.
   const uint64_t loss_count = lifetime.data_generation() - lifetime_.data_generation();
   lifetime_ = lifetime;
+  last_volume_id_ = std::max(last_volume_id_, lifetime.id_offset());
   if (loss_count == 0) return;
   last_volume_id_ = static_cast<VolumeId>(
       std::min(last_volume_id_ + (loss_count * kSkippedIdsPerDataLoss), kMaxVolumeId));

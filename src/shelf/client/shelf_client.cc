@@ -187,6 +187,7 @@ void ShelfClient::handle_tick() {
 
 void ShelfClient::finish_connecting() {
   is_connected_ = true;
+  connection_time_ = runtime_.get_time();
   if (observer_ != nullptr) observer_->handle_connect(shelf_index_);
 }
 

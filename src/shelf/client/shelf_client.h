@@ -35,6 +35,8 @@ class ShelfClient {
 
   [[nodiscard]] const std::string& get_name() const { return endpoint_.node_name; }
   [[nodiscard]] bool is_connected() const { return is_connected_; }
+  // When the current connections were opened. Requires is_connected().
+  [[nodiscard]] TimePoint get_connection_time() const { return connection_time_; }
   // True until the first connection attempt has succeeded or failed.
   [[nodiscard]] bool is_starting() const { return !is_connected_ && !last_error_; }
   // The highest epoch that this controller has requested from the shelf or seen reserved there.
@@ -94,6 +96,7 @@ class ShelfClient {
   ShelfObserver* observer_ = nullptr;
   std::array<Channel, kChannelCount> channels_;
   bool is_connected_ = false;
+  TimePoint connection_time_;
   std::optional<Error> last_error_;
   std::string logged_error_;  // Of the current outage.
   proto::ShelfIdentity identity_;

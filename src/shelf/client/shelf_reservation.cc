@@ -10,7 +10,8 @@ ShelfReservation::ShelfReservation(ShelfClients& shelves, proto::Reservation res
                                    Callbacks callbacks)
     : ShelfSessions(shelves, reservation.epoch(), std::move(callbacks.on_conflict)),
       reservation_(std::move(reservation)),
-      on_shelf_change_(std::move(callbacks.on_shelf_change)) {}
+      on_shelf_change_(std::move(callbacks.on_shelf_change)),
+      on_session_held_(std::move(callbacks.on_session_held)) {}
 
 void ShelfReservation::reserve_shelves() {
   is_reserving_ = true;
@@ -76,6 +77,7 @@ void ShelfReservation::handle_connect(size_t shelf_index) {
 }
 
 void ShelfReservation::handle_disconnect(size_t shelf_index, const Error& /*cause*/) {
+  held_states_[shelf_index].reset();
   if (std::exchange(get_mutable_session(shelf_index), {}).state) on_shelf_change_(shelf_index);
 }
 
@@ -106,7 +108,29 @@ void ShelfReservation::handle_reserve_reply(size_t shelf_index, const Result<Byt
     return;
   }
   get_client(shelf_index).record_state(*state);
-  get_mutable_session(shelf_index).state = std::move(state);
+  held_states_[shelf_index] = std::move(state);
+  if (on_session_held_) {
+    on_session_held_(shelf_index);
+  } else {
+    admit_session(shelf_index);
+  }
+}
+
+void ShelfReservation::send_verification_request(size_t shelf_index, ShelfRequest request,
+                                                 ShelfCallback on_complete) {
+  const auto& state = held_states_[shelf_index];
+  if (!state) {
+    send_request(shelf_index, request, {}, std::move(on_complete));
+    return;
+  }
+  request.epoch = get_epoch();
+  request.session_token = state->session_token();
+  get_client(shelf_index).send_request(request, {}, std::move(on_complete));
+}
+
+void ShelfReservation::admit_session(size_t shelf_index) {
+  PAIRSTORE_CHECK(held_states_[shelf_index].has_value());
+  get_mutable_session(shelf_index).state = std::exchange(held_states_[shelf_index], {});
   if (is_assigning_memberships_) assign_membership(shelf_index);
   on_shelf_change_(shelf_index);
 }

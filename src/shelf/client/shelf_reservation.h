@@ -12,6 +12,9 @@ class ShelfReservation final : public ShelfSessions {
     Callback<size_t /*shelf_index*/> on_shelf_change;
     // Another epoch has been reserved. Every later request fails.
     Callback<const Error&> on_conflict;
+    // A shelf has granted a session, which is held until admit_session(). If this is empty, each
+    // session is admitted at once.
+    Callback<size_t /*shelf_index*/> on_session_held;
   };
 
   ShelfReservation(ShelfClients& shelves, proto::Reservation reservation, Callbacks callbacks);
@@ -25,6 +28,16 @@ class ShelfReservation final : public ShelfSessions {
   // Labels the disks of each reserved shelf with its identity's membership, and from now on those
   // of each shelf that is reserved. Requires that a mailbox majority has the pool's UUID.
   void assign_memberships();
+
+  // The reply to the reservation, while the session is held. The shelf counts as not reserved.
+  [[nodiscard]] const std::optional<proto::ShelfState>& get_held_state(size_t shelf_index) const {
+    return held_states_[shelf_index];
+  }
+  // Like send_request(), but also uses a held session. request must change nothing.
+  void send_verification_request(size_t shelf_index, ShelfRequest request,
+                                 ShelfCallback on_complete);
+  // Requires that the shelf's session is held.
+  void admit_session(size_t shelf_index);
 
   [[nodiscard]] const std::optional<proto::ShelfState>& get_shelf_state(size_t shelf_index) const {
     return get_session(shelf_index).state;
@@ -52,6 +65,8 @@ class ShelfReservation final : public ShelfSessions {
 
   proto::Reservation reservation_;
   Callback<size_t> on_shelf_change_;
+  Callback<size_t> on_session_held_;
+  std::array<std::optional<proto::ShelfState>, kShelfCount> held_states_;
   bool is_reserving_ = false;
   bool is_assigning_memberships_ = false;
 };

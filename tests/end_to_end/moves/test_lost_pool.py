@@ -21,12 +21,14 @@ from harness.moves import (
     wait_for_only_copy,
 )
 from harness.nvme_initiator import get_namespace_id
+from harness.releases import PREVIOUS_RELEASE, make_release_view
 from harness.waiting import wait_until
 
 FORCED_CANCELLATION = ("move", "cancel", "data", "--accept-data-loss", "--timeout", "2s")
 
 
-def recreate_pair(cluster, pair):
+def recreate_pair(cluster, pair, release=None):
+    """The pools that an earlier release creates issue the volume IDs of their predecessors."""
     stop_controllers(cluster, pair)
     shelves = [f"{pair}-shelf{index}" for index in range(3)]
     cluster.run_dev("kill", *shelves)
@@ -34,7 +36,9 @@ def recreate_pair(cluster, pair):
         for path in cluster.directory.glob(pattern):
             path.unlink()
     limit_checkpoints(cluster, pair, "0")
-    cluster.run_dev("start", *shelves, f"{pair}-a", f"{pair}-b")
+    creator = make_release_view(cluster, release) if release else cluster
+    creator.run_dev("start", *shelves, f"{pair}-a", f"{pair}-b")
+    make_direct_view(cluster).run("pool", "create", pair)
     cluster.wait_for_pools(state="online")
 
 
@@ -120,7 +124,7 @@ def test_host_does_not_follow_a_move_to_an_unrelated_volume(cluster):
         try:
             cluster.run("volume", "move", "data", "--to", "pair1-a")
             moved_id = get_namespace_id(cluster, "data")
-            recreate_pair(cluster, "pair1")
+            recreate_pair(cluster, "pair1", PREVIOUS_RELEASE)
             names = [f"other{index}" for index in range(moved_id)]
             for name in names:
                 cluster.create_volume(name, "1M", "pair1-a")

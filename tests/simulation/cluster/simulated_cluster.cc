@@ -47,6 +47,7 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
         .pool = get_pool(), .controller_index = index, .master_key = options.master_key};
     controllers_.emplace_back(world_, node_options).power_on();
   }
+  start_pool_creation(operator_process_, get_pool());
 }
 
 PoolClient& SimulatedCluster::add_client(const std::string& host_name, PoolClientOptions options) {

@@ -28,7 +28,7 @@ class SimulatedCluster {
  public:
   static constexpr Duration kRecoveryTimeout = std::chrono::minutes(2);
 
-  // Starts every node. No simulated time passes.
+  // Starts every node and the creation of the pool. No simulated time passes.
   explicit SimulatedCluster(ClusterOptions options = {});
 
   World& get_world() { return world_; }

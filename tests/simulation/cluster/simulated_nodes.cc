@@ -1,8 +1,27 @@
 #include "simulation/cluster/simulated_nodes.h"
 
+#include "manager/admin/pool_creation.h"
+#include "runtime/condition.h"
 #include "runtime/periodic_timer.h"
 
 namespace pairstore::simulation {
+namespace {
+
+Task<> create_pool_with_retries(Process& process, PoolLocator pool) {
+  const Settings::Detection& detection = pool.get_settings().detection;
+  while (true) {
+    const Status status =
+        co_await create_pool(process, pool, /*is_new_cluster=*/true, 10 * detection.peer_timeout);
+    if (status) co_return;
+    co_await sleep_for(process, detection.heartbeat_interval);
+  }
+}
+
+}  // namespace
+
+void start_pool_creation(Process& process, const PoolLocator& pool) {
+  process.adopt_object(std::make_unique<Task<>>(create_pool_with_retries(process, pool)));
+}
 
 SimulatedController::SimulatedController(World& world, PoolNodeOptions options)
     : world_(world),

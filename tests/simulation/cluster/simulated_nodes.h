@@ -60,6 +60,9 @@ class SimulatedController final : private ControllerMonitor {
   FalseObservation false_observation_ = FalseObservation::kNone;
 };
 
+// Sends the request that creates pool from process, until it succeeds.
+void start_pool_creation(Process& process, const PoolLocator& pool);
+
 class SimulatedShelf {
  public:
   SimulatedShelf(World& world, const PoolLocator& pool, size_t shelf_index);

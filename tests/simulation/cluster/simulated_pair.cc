@@ -24,6 +24,7 @@ SimulatedPair::SimulatedPair(World& world, const std::string& name, uint64_t cap
     controllers.emplace_back(world, options).power_on();
   }
   connect_administrator();
+  start_pool_creation(administrator_process, get_pool());
 }
 
 SimulatedController& SimulatedPair::get_owner() {

@@ -36,6 +36,8 @@ inline constexpr auto kMutations = std::to_array<Mutation>({
     "read-ownership-check",
     "required-shelves",
     "retained-journal-id",
+    "reverted-owner-check",
+    "reverted-replica-check",
     "shared-writers",
     "shelf-epoch-check",
     "shelf-index-check",

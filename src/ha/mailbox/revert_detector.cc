@@ -1,0 +1,235 @@
+#include "ha/mailbox/revert_detector.h"
+
+#include <algorithm>
+
+#include "base/crc32c.h"
+#include "base/test_hooks.h"
+#include "ha/ownership_record.h"
+#include "journal/position_encoding.h"
+#include "shelf/shelf_identity.h"
+
+namespace pairstore {
+namespace {
+
+// A partner notices a broken link within one detection.peer_timeout, and then connects again.
+constexpr int kPartnerWaitPeriods = 2;
+
+bool is_disk_log_required(const proto::MailboxRecord& record) {
+  return !is_in_sync(record) || record.is_disk_log_complete();
+}
+
+// Damage to a header changes its CRC or its other fields. Another record differs in both.
+bool is_other_record(RecordHeader first, const RecordHeader& second) {
+  return std::exchange(first.crc, second.crc) != second.crc &&
+         !std::ranges::equal(view_struct_bytes(first), view_struct_bytes(second));
+}
+
+}  // namespace
+
+RevertDetector::RevertDetector(const NodeContext& node, ShelfReservation& reservation,
+                               const proto::MailboxRecord& record, Callbacks callbacks)
+    : node_(node),
+      reservation_(reservation),
+      record_(record),
+      callbacks_(std::move(callbacks)),
+      admission_timer_(node.runtime.create_timer([this] { admit_verified_sessions(); })) {}
+
+Task<Status> RevertDetector::verify_replica(std::bitset<kShelfCount> voters) {
+  Replica& replica = node_.replica;
+  if (!replica.is_indexed || !is_disk_log_required(record_) ||
+      is_mutation_enabled("reverted-replica-check")) {
+    co_return Status();
+  }
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    // This connection has outlasted the replica's last change, and a revert would have broken it.
+    if (voters[index] && node_.shelves[index]->get_connection_time() <= replica.commit_time) {
+      co_return Status();
+    }
+  }
+  record_probe("revert.replica_checked");
+  const JournalPosition committed = decode_position(record_.committed());
+  bool is_outdated = is_unknown_position(committed);
+  for (size_t index = 0; index < kShelfCount && !is_outdated; ++index) {
+    if (!voters[index]) continue;
+    is_outdated = co_await has_unknown_log_record(index, std::max(replica.committed, committed));
+    if (!reservation_.get_shelf_state(index)) {
+      co_return make_error(ErrorCode::kUnavailable, "{} failed while its log disk was being read",
+                           node_.shelves[index]->get_name());
+    }
+  }
+  if (!is_outdated) co_return Status();
+  if (record_.owner_journal_id() == replica.journal.get_journal_id()) {
+    co_return std::unexpected(mark_replica_outdated("the shelves"));
+  }
+  // A mirror appends no records of its own, so recovery only has to extend its chain.
+  replica.is_indexed = false;
+  co_return Status();
+}
+
+void RevertDetector::record_mailbox_write(ByteSpan encoded_record) {
+  sent_record_crcs_[record_.version()] = compute_crc32c(encoded_record);
+  if (!is_disk_log_required(record_)) last_unlogged_version_ = record_.version();
+}
+
+void RevertDetector::record_confirmation(uint64_t version) {
+  confirmed_version_ = version;
+  sent_record_crcs_.erase(sent_record_crcs_.begin(), sent_record_crcs_.upper_bound(version));
+}
+
+void RevertDetector::verify_session(size_t shelf_index) {
+  if (node_.replica.is_outdated) return;
+  const bool is_enabled = !is_mutation_enabled("reverted-owner-check");
+  if (is_enabled && is_unknown_record(reservation_.get_held_state(shelf_index).value())) {
+    callbacks_.on_revert(mark_replica_outdated(node_.shelves[shelf_index]->get_name()));
+    return;
+  }
+  // The epoch can change nothing until its first record has a majority, which that check prevents.
+  if (confirmed_version_ == 0 || !is_enabled) {
+    reservation_.admit_session(shelf_index);
+    return;
+  }
+  has_answered_.reset();
+  is_log_checked_.reset(shelf_index);
+  partner_heartbeat_count_ = node_.partner.get_heartbeat_count();
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    connection_checks_[index] = check_connections(index);
+  }
+  log_checks_[shelf_index] = check_log_disk(shelf_index);
+}
+
+bool RevertDetector::is_unknown_position(const JournalPosition& position) const {
+  const JournalRing& ring = node_.replica.get_ring();
+  return position.lsn >= ring.get_tail().lsn && !ring.contains(position);
+}
+
+// The version alone does not tell, because a reverted owner issues the lost versions again.
+bool RevertDetector::is_unknown_record(const proto::ShelfState& state) const {
+  const proto::MailboxRecord held = decode_mailbox_record(state);
+  if (held.epoch() != reservation_.get_epoch() || held.version() <= confirmed_version_) {
+    return false;
+  }
+  const auto sent = sent_record_crcs_.find(held.version());
+  return sent == sent_record_crcs_.end() ||
+         sent->second != compute_crc32c(view_as_bytes(state.mailbox_record()));
+}
+
+Task<bool> RevertDetector::has_unknown_log_record(size_t shelf_index, JournalPosition start) {
+  const JournalRing& ring = node_.replica.get_ring();
+  const uint64_t end_offset = align_down(ring.get_head().offset, kBlockSize) + kBlockSize;
+  JournalPosition position = start;
+  // The ring changes during a read, but frees position only after a later commit.
+  while (position.offset < end_offset && ring.contains(position)) {
+    const uint64_t read_offset = align_down(position.offset, kBlockSize);
+    const size_t length = std::min<size_t>(
+        ring.get_contiguous_bytes(read_offset, end_offset).size(), kMaxDiskTransferSize);
+    Completion<Result<ByteSpan>> completion;
+    reservation_.send_verification_request(shelf_index,
+                                           {.offset = read_offset % ring.get_capacity(),
+                                            .length = static_cast<uint32_t>(length),
+                                            .disk_index = kLogDiskIndex,
+                                            .opcode = ShelfOpcode::kRead},
+                                           completion.make_callback());
+    const Result<ByteSpan> blocks = co_await completion;
+    if (!blocks || blocks->size() != length) co_return false;
+    while (position.offset < read_offset + length && ring.contains(position)) {
+      ByteSpan bytes = blocks->subspan(position.offset - read_offset);
+      const RecordHeader logged = consume_struct<RecordHeader>(bytes).value_or(RecordHeader());
+      const bool is_successor = logged.lsn == position.lsn + 1 &&
+                                logged.previous_crc == position.crc &&
+                                logged.epoch == record_.epoch();
+      if (position.lsn == ring.get_head().lsn) co_return is_successor;
+      const std::optional<JournalRecord> known = ring.read_record(position.lsn + 1);
+      if (!known) co_return false;
+      if (is_successor && is_other_record(logged, known->header)) co_return true;
+      position = known->end;
+    }
+  }
+  co_return false;
+}
+
+// The mailbox's committed position lags by up to detection.heartbeat_interval.
+Task<> RevertDetector::check_log_disk(size_t shelf_index) {
+  const JournalPosition start =
+      std::max(node_.replica.committed, decode_position(record_.committed()));
+  const bool has_unknown_record = co_await has_unknown_log_record(shelf_index, start);
+  if (has_unknown_record) {
+    callbacks_.on_revert(mark_replica_outdated(node_.shelves[shelf_index]->get_name()));
+    co_return;
+  }
+  is_log_checked_.set(shelf_index);
+  admission_timer_->start(Duration::zero());
+}
+
+// Mailbox writes and log writes use separate connections, of which a revert may break only one.
+Task<> RevertDetector::check_connections(size_t shelf_index) {
+  for (const uint16_t disk_index : std::array{kMailboxDiskIndex, kLogDiskIndex}) {
+    Completion<Result<ByteSpan>> completion;
+    reservation_.send_verification_request(
+        shelf_index, {.disk_index = disk_index, .opcode = ShelfOpcode::kKeepalive},
+        completion.make_callback());
+    const Result<ByteSpan> reply = co_await completion;
+    if (!reply) co_return;
+  }
+  has_answered_.set(shelf_index);
+  admission_timer_->start(Duration::zero());
+}
+
+bool RevertDetector::has_verified_majority() {
+  std::bitset<kShelfCount> verified;
+  std::bitset<kShelfCount> voters;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    const auto& held = reservation_.get_held_state(index);
+    verified[index] = has_answered_[index] &&
+                      (held ? is_log_checked_[index] : !!reservation_.get_shelf_state(index));
+    voters[index] = held ? callbacks_.can_vote(index, *held) : reservation_.is_voting(index);
+  }
+  return (verified & voters).count() >= kShelfMajority || verified.all();
+}
+
+// Without the disk log, only the partner has the commits since the last mailbox write.
+bool RevertDetector::is_partner_awaited() const {
+  if (last_unlogged_version_ < confirmed_version_ || node_.partner.get_alert()) return false;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (has_answered_[index] && reservation_.is_voting(index)) return false;  // It has survived.
+  }
+  return node_.partner.get_heartbeat_count() == partner_heartbeat_count_ ||
+         node_.partner.find_standby_status(reservation_.get_epoch()) == nullptr;
+}
+
+void RevertDetector::admit_verified_sessions() {
+  if (node_.replica.is_outdated) return;
+  if (const auto& partner = node_.partner.get_status()) {
+    const JournalPosition head = decode_position(partner->journal_head());
+    if (head.epoch == reservation_.get_epoch() && is_unknown_position(head)) {
+      callbacks_.on_revert(mark_replica_outdated(node_.get_partner_name()));
+      return;
+    }
+  }
+  const Settings::Detection& detection = node_.get_settings().detection;
+  const TimePoint now = node_.runtime.get_time();
+  bool is_verified = has_verified_majority();
+  if (is_verified && is_partner_awaited()) {
+    if (!partner_deadline_) partner_deadline_ = now + kPartnerWaitPeriods * detection.peer_timeout;
+    is_verified = now >= partner_deadline_;
+  }
+  if (is_verified) partner_deadline_.reset();
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (!reservation_.get_held_state(index)) continue;
+    if (is_verified) {
+      reservation_.admit_session(index);
+    } else {
+      admission_timer_->start(detection.heartbeat_interval);
+    }
+  }
+}
+
+Error RevertDetector::mark_replica_outdated(std::string_view node_name) {
+  record_probe("revert.detected");
+  node_.replica.is_outdated = true;
+  return {.code = ErrorCode::kUnavailable,
+          .message = fmt::format("{} was reverted to an earlier state: it lacks its own records of "
+                                 "epoch {} on {}, and recovers as after a power loss",
+                                 node_.get_name(), record_.epoch(), node_name)};
+}
+
+}  // namespace pairstore

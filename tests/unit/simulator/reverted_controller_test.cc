@@ -1,0 +1,167 @@
+// A controller's virtual machine is reverted to a snapshot with memory. A simulated process cannot
+// be copied, so two clusters run one seed up to the snapshot. One of them continues, and the other
+// then gets the files that it has left on the other machines.
+#include <gmock/gmock.h>
+
+#include "base/test_hooks.h"
+#include "ha/mailbox/pool_identity.h"
+#include "shelf/client/shelf_reservation.h"
+#include "simulation/cluster/simulated_cluster.h"
+
+namespace pairstore::simulation {
+namespace {
+
+using std::chrono_literals::operator""ms;
+using std::chrono_literals::operator""s;
+
+enum class OtherController : uint8_t { kRunning, kDownBeforeSnapshot, kDownAtRevert };
+
+struct Revert {
+  bool is_sync_enabled = true;
+  size_t controller_index = 0;  // Controller 0 is the owner.
+  OtherController other = OtherController::kRunning;
+  // From the last acknowledged write to the revert. Without a delay, no mailbox record shows it.
+  Duration delay{};
+  // A host writes before the reverted controller has reached the shelves again.
+  bool writes_after_revert = false;
+  // The shelves have granted a higher epoch, under which nothing was written.
+  bool is_epoch_over = false;
+};
+
+Bytes make_block(uint8_t value) { return Bytes(kBlockSize, std::byte{value}); }
+
+ClusterOptions make_revert_options(const Revert& revert) {
+  ClusterOptions options;
+  options.config.settings.journal.sync = revert.is_sync_enabled;
+  return options;
+}
+
+// Ends at the instant of the snapshot.
+struct Timeline {
+  explicit Timeline(const Revert& revert)
+      : cluster(make_revert_options(revert)),
+        other(cluster.get_controller(1 - revert.controller_index)) {
+    EXPECT_TRUE(cluster.wait_until_healthy());
+    volume_id = world.run_task(create_volume(client, "volume", kMiB)).value();
+    if (revert.other == OtherController::kDownBeforeSnapshot) other.kill();
+    EXPECT_TRUE(world.run_task(write_volume(client, volume_id, 0, make_block(1))));
+    world.run_for(2s + 30ms);
+  }
+
+  SimulatedCluster cluster;
+  World& world = cluster.get_world();
+  PoolClient& client = cluster.add_client("host");
+  SimulatedController& other;
+  VolumeId volume_id = 0;
+};
+
+void reserve_next_epoch(Timeline& timeline) {
+  Process& process = timeline.cluster.get_operator_process();
+  ShelfClients shelves = connect_to_shelves(process, timeline.cluster.get_pool(), std::nullopt);
+  timeline.world.run_for(5ms);
+  const proto::MailboxRecord record = timeline.cluster.get_controller(0).get_status().record();
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    shelves[index]->set_identity(make_shelf_identity(record, index));
+  }
+  proto::Reservation request;
+  request.set_epoch(get_next_epoch(shelves));
+  ShelfReservation reservation(
+      shelves, request, {.on_shelf_change = [](size_t) {}, .on_conflict = [](const Error&) {}});
+  reservation.reserve_shelves();
+  timeline.world.run_for(5ms);
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    EXPECT_TRUE(reservation.get_shelf_state(index));
+  }
+}
+
+// Returns the first byte that a new host reads, or nullopt if the pool stays offline. The last
+// acknowledged value is 2.
+std::optional<int> read_after_revert(const Revert& revert, Mutation mutation = kNoMutation) {
+  get_test_hooks().mutation = mutation;
+  Timeline lost(revert);
+  Timeline restored(revert);
+  EXPECT_TRUE(lost.world.run_task(write_volume(lost.client, lost.volume_id, 0, make_block(2))));
+  lost.world.run_for(revert.delay);
+
+  SimulatedCluster& cluster = restored.cluster;
+  SimulatedController& reverted = cluster.get_controller(revert.controller_index);
+  reverted.get_process().freeze();
+  restored.other.kill();
+  restored.other.get_machine().get_storage().restore_snapshot(
+      lost.other.get_machine().get_storage().take_snapshot());
+  if (revert.other == OtherController::kRunning) restored.other.start();
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    SimulatedShelf& shelf = cluster.get_shelf(index);
+    shelf.kill();
+    shelf.get_storage().restore_snapshot(
+        lost.cluster.get_shelf(index).get_storage().take_snapshot());
+    if (!revert.writes_after_revert) shelf.start();
+  }
+  if (revert.is_epoch_over) reserve_next_epoch(restored);
+  // The other controller has been running all the time, so its watchdog reports no exit.
+  restored.world.run_for(20ms);
+  reverted.get_process().resume();
+
+  std::vector<Task<Status>> writes;
+  if (revert.writes_after_revert) {
+    // They make the reverted chain longer than the lost one.
+    for (uint64_t index = 1; index <= 8; ++index) {
+      writes.push_back(
+          write_volume(restored.client, restored.volume_id, index * kBlockSize, make_block(3)));
+    }
+    restored.world.run_for(50ms);
+    for (size_t index = 0; index < kShelfCount; ++index) cluster.get_shelf(index).start();
+  }
+  Task<Result<Bytes>> read = read_volume(cluster.add_client("reader"), restored.volume_id, 0, 512);
+  const bool has_reply = restored.world.run_until([&] { return !read.is_running(); }, 10s);
+  get_test_hooks().mutation = kNoMutation;
+  const Result<Bytes> data = has_reply ? read.take_result() : std::unexpected(Error());
+  return data ? std::optional(std::to_integer<int>(data->front())) : std::nullopt;
+}
+
+TEST(RevertedControllerTest, AnOwnerRecoversWhatItHasAcknowledgedSinceTheSnapshot) {
+  for (const bool is_sync_enabled : {true, false}) {
+    for (const auto other : {OtherController::kRunning, OtherController::kDownBeforeSnapshot}) {
+      for (const Duration delay : {0ms, 300ms, 8000ms}) {
+        for (const bool writes_after_revert : {false, true}) {
+          EXPECT_EQ(read_after_revert({is_sync_enabled, 0, other, delay, writes_after_revert}), 2)
+              << "sync " << is_sync_enabled << ", other " << int{std::to_underlying(other)}
+              << ", delay " << to_milliseconds(delay) << ", writes " << writes_after_revert;
+        }
+      }
+    }
+  }
+}
+
+TEST(RevertedControllerTest, AnOwnerServesOldDataWithoutTheCheckOfItsSessions) {
+  for (const Duration delay : {0ms, 8000ms}) {
+    const Revert revert{.other = OtherController::kDownBeforeSnapshot, .delay = delay};
+    EXPECT_EQ(read_after_revert(revert, "reverted-owner-check"), 1);
+  }
+}
+
+TEST(RevertedControllerTest, ATakeoverDoesNotTrustRevertedMemory) {
+  const Revert partner{.controller_index = 1, .other = OtherController::kDownAtRevert};
+  const Revert former_owner{.other = OtherController::kDownBeforeSnapshot, .is_epoch_over = true};
+  for (Revert revert : {partner, former_owner}) {
+    EXPECT_EQ(read_after_revert(revert, "reverted-replica-check"), 1);
+    for (const Duration delay : {0ms, 300ms, 8000ms}) {
+      revert.delay = delay;
+      EXPECT_EQ(read_after_revert(revert), 2)
+          << "controller " << revert.controller_index << ", delay " << to_milliseconds(delay);
+    }
+  }
+}
+
+TEST(RevertedControllerTest, ThePoolStaysOfflineIfOnlyADeadControllerHasTheWrite) {
+  for (const size_t controller_index : {0, 1}) {
+    EXPECT_EQ(read_after_revert({.is_sync_enabled = false,
+                                 .controller_index = controller_index,
+                                 .other = OtherController::kDownAtRevert,
+                                 .delay = 300ms}),
+              std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace pairstore::simulation
