@@ -248,17 +248,21 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
        .needs_every_pool =
            change.choose_pool || command.has_delete_volume() || command.has_restore_snapshot()});
   if (!is_committed || !*is_committed) return is_committed;
+  return send_command(target->pool, command, intent, timeout);
+}
 
-  Status status = pools_.execute_command(target->pool, command, timeout);
+Result<bool> ChangeExecutor::send_command(const PoolLocator& pool, const proto::Command& command,
+                                          const std::string& encoded_intent, Duration timeout) {
+  Status status = pools_.execute_command(pool, command, timeout);
   if (!status && status.error().is_retryable()) {
     status.error().message.insert(0, "the change may or may not have been applied: ");
     return forward_error(status);
   }
   if (status && command.has_restore_snapshot()) {
-    copy_request_id(target->pool, state.request_key, timeout);
+    copy_request_id(pool, Json::parse(encoded_intent).get<Intent>().request_key, timeout);
   }
   // The pool's answer stands. If the completion fails, a reconciler repeats it.
-  std::ignore = complete_intent(intent, status.has_value(), timeout);
+  std::ignore = complete_intent(encoded_intent, status.has_value(), timeout);
   // The lookup has just found the volume, so a cutover may have taken it away since.
   if (!status && status.error().code == ErrorCode::kNotFound) {
     status.error().code = ErrorCode::kMoved;

@@ -48,6 +48,9 @@ class ChangeExecutor {
   // Returns false if the change has certainly not been applied and must be attempted again.
   // Fails with kMoved if the pool lacked a volume or snapshot that the command names.
   Result<bool> attempt_change(const Change& change, const NameState& state, Duration timeout);
+  // Sends the command of a stored intent, and completes that. Returns as attempt_change() does.
+  Result<bool> send_command(const PoolLocator& pool, const proto::Command& command,
+                            const std::string& encoded_intent, Duration timeout);
   // For commands that share no store. Fails if a pool other than target has the name, after
   // fencing the commands that could still create it there. Requires that the catalog generation of
   // target has been read: of two concurrent creations, one then sees or fences the other.

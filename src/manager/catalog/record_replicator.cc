@@ -48,6 +48,20 @@ Result<StoredRecords> read_records(KeyValueStore& store) {
   return records;
 }
 
+std::map<std::string, proto::ManagerRecord> select_newest_records(
+    std::span<const Result<proto::QueryResult>> replicas) {
+  std::map<std::string, proto::ManagerRecord> newest_records;
+  for (const Result<proto::QueryResult>& replica : replicas) {
+    if (!replica) continue;
+    for (const proto::ManagerRecord& record : replica->manager_records()) {
+      if (!is_replicated_key(record.name())) continue;
+      proto::ManagerRecord& newest = newest_records[record.name()];
+      if (record.version() > newest.version()) newest = record;
+    }
+  }
+  return newest_records;
+}
+
 // Returns the transaction that reconciles key with its newest replica, if one is needed.
 std::optional<Transaction> make_restoration(const std::string& key,
                                             const proto::ManagerRecord& newest,
@@ -113,15 +127,7 @@ Status add_record_versions(KeyValueStore& store, Transaction& transaction) {
 }
 
 Status RecordReplicator::restore_records(std::span<const Result<proto::QueryResult>> replicas) {
-  std::map<std::string, proto::ManagerRecord> newest_records;
-  for (const Result<proto::QueryResult>& replica : replicas) {
-    if (!replica) continue;
-    for (const proto::ManagerRecord& record : replica->manager_records()) {
-      if (!is_replicated_key(record.name())) continue;
-      proto::ManagerRecord& newest = newest_records[record.name()];
-      if (record.version() > newest.version()) newest = record;
-    }
-  }
+  auto newest_records = select_newest_records(replicas);
   for (bool has_conflict = true; std::exchange(has_conflict, false);) {
     Result<StoredRecords> records = read_records(store_);
     if (!records) return forward_error(records);
