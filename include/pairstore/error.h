@@ -34,6 +34,7 @@ enum class ErrorCode : uint8_t {
   kMoved = 22,            // The volume is now in another pool. The request was not applied.
   kWritesSuspended = 23,  // The session must resume its writes. The request was not applied.
   kDeferred = 24,         // The volume is over its limit. The client library resends the request.
+  kClaimPending = 25,     // An earlier boot of this machine may still write. Attach again soon.
 };
 
 struct Error {

@@ -50,6 +50,8 @@ std::string_view describe_error_code(ErrorCode code) {
       return "volume is read-only";
     case ErrorCode::kMoved:
       return "volume has moved to another pool";
+    case ErrorCode::kClaimPending:
+      return "an earlier boot of this machine may still write the volume";
     case ErrorCode::kWritesSuspended:
       return "another client has attached the volume";
     case ErrorCode::kDeferred:

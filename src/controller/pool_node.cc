@@ -30,7 +30,7 @@ class Services {
                  .find_partner_status = [this] { return find_partner_status(); },
                  .get_record = std::bind_front(&Coordinator::get_record, &coordinator_)}),
         hosts_(runtime, options.pool, router_),
-        nvme_target_(runtime, options.pool, options.controller_index, router_),
+        nvme_target_(runtime, options.pool, options.controller_index, router_, &events_),
         store_worker_(std::move(worker), options.pool),
         coordinator_({.runtime = runtime,
                       .link_network = link_network,

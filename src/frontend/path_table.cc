@@ -6,6 +6,7 @@
 
 #include "pool/state/pool_state.h"
 #include "protocol/frame.h"
+#include "protocol/writer_name.h"
 
 namespace pairstore {
 namespace {
@@ -30,8 +31,8 @@ std::string find_host_name(const PoolState& state, CredentialId credential_id, C
     return std::string(access.get_host_name(credential_id));
   }
   // Managers and commands have no origin, and so no writer name of their own.
-  const std::string_view writer_name = access.get_writer_name(client_id);
-  if (writer_name != kAdministratorHostName) return std::string(writer_name);
+  const WriterIdentity& writer = access.get_writer_identity(client_id);
+  if (!writer.is_anonymous()) return format_writer_name(writer);
   // Nor has the library of release 0.1.0. A manager that moves a volume accesses only hidden ones.
   const auto is_named = [&state](VolumeId id) {
     const Volume* volume = state.get_catalog().find_by_id(id);

@@ -15,14 +15,30 @@ PoolSession::PoolSession(Options options)
 
 void PoolSession::open() {
   // The channel does not accept a request while it sends a reply.
-  fence_timer_ = options_.clock.create_timer([this] { fence_earlier_sessions(); });
+  step_timer_ = options_.clock.create_timer(
+      [this] { client_id_ == 0 ? request_session() : fence_earlier_sessions(); });
+  request_session();
+}
+
+void PoolSession::request_session() {
   proto::OpenSession request;
   request.set_instance_name(kStockInstanceName);
   request.set_incarnation(options_.incarnation);
-  submit_message(HostOpcode::kOpenSession, request, [this](ByteSpan grant) {
-    client_id_ = parse_message<proto::SessionGrant>(grant).value().client_id();
-    fence_timer_->start(Duration::zero());
-  });
+  if (options_.identity) *request.mutable_identity() = encode_writer_identity(*options_.identity);
+  if (!options_.peer_address.empty()) request.set_peer_address(options_.peer_address);
+  auto on_reply = [this](const Result<ByteSpan>& grant) {
+    if (grant) {
+      client_id_ = parse_message<proto::SessionGrant>(*grant).value().client_id();
+    } else if (grant.error().code == ErrorCode::kInvalidArgument && options_.identity) {
+      options_.identity.reset();  // The pool is below feature level 3.
+    } else {
+      if (grant.error().code != ErrorCode::kNotOwner) options_.on_failure(grant.error());
+      return;
+    }
+    step_timer_->start(Duration::zero());
+  };
+  submit_request({.opcode = HostOpcode::kOpenSession}, view_as_bytes(request.SerializeAsString()),
+                 control_held_bytes_, std::move(on_reply));
 }
 
 void PoolSession::fence_earlier_sessions() {

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "frontend/pool_port.h"
+#include "protocol/writer_identity.h"
 #include "runtime/clock.h"
 
 namespace pairstore {
@@ -22,7 +23,9 @@ class PoolSession {
     Clock& clock;
     PoolPort& port;
     Principal principal;
-    uint64_t incarnation;  // Random.
+    uint64_t incarnation;                    // Random.
+    std::optional<WriterIdentity> identity;  // Absent if the session will not write.
+    std::string peer_address;
     // on_change and on_failure must not destroy the PoolSession.
     Callback<> on_change;  // can_submit() has changed.
     Callback<const Error&> on_failure;
@@ -50,6 +53,7 @@ class PoolSession {
     ReplyCallback on_reply;
   };
 
+  void request_session();
   void fence_earlier_sessions();
   void handle_reply(const HostRequest& request, const Result<ByteSpan>& result);
   void submit_message(HostOpcode opcode, const google::protobuf::MessageLite& message,
@@ -62,7 +66,7 @@ class PoolSession {
   uint64_t next_sequence_number_ = 0;
   uint64_t control_held_bytes_ = 0;
   absl::btree_map<uint64_t, PendingRequest> pending_requests_;  // By sequence number.
-  std::unique_ptr<Timer> fence_timer_;
+  std::unique_ptr<Timer> step_timer_;
 };
 
 }  // namespace pairstore

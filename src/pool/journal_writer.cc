@@ -10,16 +10,20 @@ constexpr uint64_t kGenerationsPerRing = 16;
 constexpr uint64_t kMaxGenerationSize = 32 * kMiB;
 // Bounds the generations that volume operations end early.
 constexpr uint64_t kMaxExtraGenerationCount = 48;
-// For the boundary, lifetime, result and session expiry records that can accompany a request's
-// record.
+// For the boundary, lifetime, writer, result and session expiry records that can accompany a
+// request's record.
 constexpr uint64_t kReservedBytes = kBlockSize;
 
 Status check_command_level(const proto::JournalCommand& command, FeatureLevel level) {
-  if (level >= kThirdFeatureLevel || !command.host_command().has_put_manager_record()) return {};
+  const bool has_manager_record = command.host_command().has_put_manager_record();
+  const bool has_identities =
+      has_writer_identities(command.host_command().move().put_image().item().access());
+  if (level >= kThirdFeatureLevel || (!has_manager_record && !has_identities)) return {};
   return make_error(ErrorCode::kFailedPrecondition,
-                    "the pool is at feature level {}, and stores manager records from level {}; "
+                    "the pool is at feature level {}, and stores {} from level {}; "
                     "upgrade both of its controllers",
-                    level, kThirdFeatureLevel);
+                    level, has_manager_record ? "manager records" : "the writers of this volume",
+                    kThirdFeatureLevel);
 }
 
 }  // namespace
@@ -70,6 +74,7 @@ Status JournalWriter::append_command(RecordHeader header, const proto::JournalCo
     return status;
   }
   begin_lifetime();
+  begin_typed_writers();
   if (state_.is_volume_operation(command.host_command()) &&
       state_.get_generations().back().index.has_data()) {
     seal_generation();
@@ -86,6 +91,13 @@ void JournalWriter::begin_lifetime() {
   if (state_.get_catalog().has_lifetime() || state_.get_access().get_mapping_count() == 0) {
     command.mutable_begin_lifetime()->clear_withholds_duplicate_writes();
   }
+  PAIRSTORE_CHECK(append_encoded_command({}, command.SerializeAsString()));
+}
+
+void JournalWriter::begin_typed_writers() {
+  if (!has_feature_level(kThirdFeatureLevel) || state_.get_access().has_typed_writers()) return;
+  proto::JournalCommand command;
+  command.mutable_writer_record()->mutable_begin_typed_writers();
   PAIRSTORE_CHECK(append_encoded_command({}, command.SerializeAsString()));
 }
 

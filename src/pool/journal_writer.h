@@ -17,6 +17,10 @@ class JournalWriter {
   // If false, a sealed generation exists, whose checkpoint will free space.
   [[nodiscard]] bool has_space(uint64_t payload_size) const;
 
+  [[nodiscard]] bool has_feature_level(FeatureLevel level) const {
+    return replication_.get_pool_feature_level() >= level;
+  }
+
   // Appending returns the result of the record's request, and requires has_space().
   Status append_record(RecordHeader header, absl::FunctionRef<void(MutableByteSpan)> fill_payload);
   Status append_command(RecordHeader header, const proto::JournalCommand& command);
@@ -29,6 +33,8 @@ class JournalWriter {
   void seal_generation();
 
  private:
+  // Does nothing below feature level 3, or if the pool has typed writers already.
+  void begin_typed_writers();
   Status append_encoded_command(RecordHeader header, const std::string& encoding);
   // Lets the mirror and a replay compare their result of the last command with this one.
   void append_command_result(const Status& result);

@@ -34,6 +34,7 @@ PoolServer::PoolServer(Dependencies dependencies)
                        .account = space_,
                        .logger = dependencies.logger.make_event_logger("space")}),
       sessions_(dependencies.clock, dependencies.pool, dependencies.state, writer_, replies_),
+      arbiter_(dependencies.pool, dependencies.state, sessions_, writer_, dependencies.logger),
       exports_(dependencies.clock, dependencies.state.get_exports()),
       move_queries_({.pool = dependencies.pool,
                      .state = dependencies.state,
@@ -46,6 +47,7 @@ PoolServer::PoolServer(Dependencies dependencies)
       write_path_({.pool = dependencies.pool,
                    .state = dependencies.state,
                    .sessions = sessions_,
+                   .arbiter = arbiter_,
                    .writer = writer_,
                    .space = space_,
                    .cipher = cipher_,
@@ -131,7 +133,8 @@ bool PoolServer::handle_request(const RequestContext& context, RequestPayload pa
       move_queries_.handle_query(context, payload.get_bytes());
       admission_.schedule_admission();  // The mover may have lifted a restriction of writes.
       break;
-    case HostOpcode::kKeepalive:
+    case HostOpcode::kKeepalive:  // The front end has put the peer's address in the payload.
+      arbiter_.record_peer_address(context.request.client_id, view_as_text(payload.get_bytes()));
       break;
   }
   return false;

@@ -53,6 +53,7 @@ class PoolServer {
   SpaceAccount space_;
   SpaceReporter space_reporter_;
   HostSessions sessions_;
+  WriterArbiter arbiter_;
   ExportTracker exports_;
   MoveQueryHandler move_queries_;
   ReadPath read_path_;

@@ -12,7 +12,9 @@ from harness.cluster import COMMAND_TIMEOUT_SECONDS, PAIR_NODES
 from harness.controller_proxy import ControllerProxy
 from harness.gateway import Gateway
 from harness.hosts import register_host
-from harness.releases import ONLY_FIRST_RELEASE
+from harness.machines import make_machine
+from harness.releases import ONLY_FIRST_RELEASE, ONLY_PREVIOUS_RELEASE
+from harness.waiting import wait_until
 
 SECTOR_SIZE = 512
 
@@ -90,6 +92,47 @@ def test_released_programs_write_beside_a_gateway_of_their_machine(
                 cluster.run_dev("kill", node)
                 write_sector(handle, "c")
     cluster.run("volume", "delete", "data")
+
+
+@ONLY_FIRST_RELEASE
+def test_released_program_is_compared_with_a_gateway_from_before_the_upgrade(
+        unstarted_cluster, released):
+    released.create_volume("data", size="1M")
+    bench = ["bench", "data", "--duration", "200ms", "--overwrite"]
+    with Gateway(released, ["data"]) as gateway:
+        write_sector(gateway.connect("data"), "a")
+        cluster = upgrade_cluster(released, unstarted_cluster)
+        with ControllerProxy(cluster) as proxy:
+            other_machine = dataclasses.replace(proxy.view, binary=released.binary)
+            assert "attached for writing" in other_machine.run(*bench, expected_status=1).stderr
+        wait_until(lambda: subprocess.run(released.make_command(*bench)).returncode == 0)
+
+
+@ONLY_PREVIOUS_RELEASE
+@pytest.mark.parametrize("kind", ["registered", "cluster-file"])
+def test_stored_claims_and_fences_keep_their_meaning(unstarted_cluster, released, tmp_path, kind):
+    def upgrade_machine(machine):
+        return dataclasses.replace(machine, binary=unstarted_cluster.binary)
+
+    def get_attach_error(machine):
+        return upgrade_machine(machine).run("attach", "data", "--socket", tmp_path / "new.sock",
+                                            expected_status=1).stderr
+
+    released.create_volume("data")
+    fenced_host, holding_host = (
+        register_host(released, name, "data") if kind == "registered" else released
+        for name in ("db1", "db2"))
+    fenced, holder = make_machine(fenced_host, "db1"), make_machine(holding_host, "db2")
+    with Gateway(fenced, ["data"]), Gateway(holder, ["data"], "--force") as gateway:
+        write_sector(gateway.connect("data"), "a")
+        cluster = upgrade_cluster(released, unstarted_cluster)
+        assert "volume unfence" in get_attach_error(fenced)
+        assert "attached for writing" in get_attach_error(make_machine(holding_host, "clone"))
+        gateway.process.kill()
+        gateway.process.wait()
+        with Gateway(upgrade_machine(holder), ["data"], socket_path=gateway.socket_path) as upgraded:
+            write_sector(upgraded.connect("data"), "b")
+    assert cluster.run_json("volume", "show", "data")["writers"] == []
 
 
 def test_idle_released_gateway_of_a_shared_volume_is_a_writer(unstarted_cluster, released):

@@ -5,7 +5,6 @@ import dataclasses
 import re
 import signal
 import subprocess
-import sys
 import tempfile
 import uuid
 from pathlib import Path
@@ -18,6 +17,7 @@ from harness.cluster import BUILD_DIRECTORY, COMMAND_TIMEOUT_SECONDS, CONTROLLER
 from harness.controller_proxy import ControllerProxy
 from harness.gateway import Gateway
 from harness.hosts import read_audit_records, register_host
+from harness.machines import make_machine
 from harness.waiting import wait_until
 
 BLOCK_SIZE = 4096
@@ -57,13 +57,6 @@ class ReconnectingClient:
 def cleanup():
     with contextlib.ExitStack() as stack:
         yield stack
-
-
-def make_machine(cluster, name):
-    """Return a view whose commands use the cluster file on a machine with another host name."""
-    program = ("import os, socket, sys; socket.sethostname(sys.argv[1]); "
-               "os.execv(sys.argv[2], sys.argv[2:])")
-    return cluster.with_prefix(["unshare", "--uts", sys.executable, "-c", program, name])
 
 
 def make_host(cluster, name, kind):

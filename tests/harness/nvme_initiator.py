@@ -5,7 +5,7 @@ import select
 import socket
 import struct
 import uuid
-from typing import Optional
+from typing import Any, Optional
 
 from harness.cluster import CONTROLLERS, Cluster
 from harness.waiting import DEFAULT_TIMEOUT_SECONDS, wait_until
@@ -16,6 +16,7 @@ IDENTIFY, SET_FEATURES, EVENT_REQUEST, FABRICS = 0x06, 0x09, 0x0C, 0x7F
 # Statuses, with Do Not Retry in bit 14.
 SUCCESS, CONTROLLER_BUSY, ANA_INACCESSIBLE = 0, 0x181, 0x302
 INVALID_FIELD, INVALID_NAMESPACE, WRITE_PROTECTED, ACCESS_DENIED = 0x4002, 0x400B, 0x4020, 0x4286
+RESERVATION_CONFLICT = 0x4083
 
 FUSED_FIRST, FUSED_SECOND = 1, 2
 SECTOR_SIZE = 512
@@ -29,9 +30,10 @@ class Response:
 
 
 class Queue:
-    def __init__(self, address: str) -> None:
+    def __init__(self, address: str, source_host: str = "") -> None:
         host, port = address.split(":")
-        self.socket = socket.create_connection((host, int(port)), DEFAULT_TIMEOUT_SECONDS)
+        self.socket = socket.create_connection((host, int(port)), DEFAULT_TIMEOUT_SECONDS,
+                                               (source_host, 0) if source_host else None)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._last_command_id = 0
         self._data: dict[int, bytes] = {}
@@ -79,12 +81,14 @@ class Queue:
 class NvmePath:
     """An association with one I/O queue and no keep-alive timeout."""
 
-    def __init__(self, address: str, subsystem_nqn: str, host_nqn: str) -> None:
+    def __init__(self, address: str, subsystem_nqn: str, host_nqn: str,
+                 host_identifier: bytes = b"", source_host: str = "") -> None:
+        self._host_identifier = host_identifier
         self._nqns = (subsystem_nqn.encode(), host_nqn.encode())
-        self._admin = Queue(address)
+        self._admin = Queue(address, source_host)
         controller_id = self._connect_queue(self._admin, 0, 0xFFFF)
         self._set_configuration(1)
-        self.io_queue = Queue(address)
+        self.io_queue = Queue(address, source_host)
         self._connect_queue(self.io_queue, 1, controller_id)
         self._execute_admin_command(SET_FEATURES, dwords=(0x0B, 0x900))
         self._event_command_id = self._admin.submit_command(EVENT_REQUEST)
@@ -129,7 +133,8 @@ class NvmePath:
         self._admin.socket.close()
 
     def _connect_queue(self, queue: Queue, queue_id: int, controller_id: int) -> int:
-        data = struct.pack("<16xH238x256s256s256x", controller_id, *self._nqns)
+        data = struct.pack("<16sH238x256s256s256x", self._host_identifier, controller_id,
+                           *self._nqns)
         response = queue.wait_for_response(
             queue.submit_command(FABRICS, 1, (queue_id << 16, 127), data))
         if response.status == CONTROLLER_BUSY:
@@ -147,10 +152,10 @@ class NvmePath:
             self._admin.submit_command(opcode, namespace_id, dwords, read_size=read_size))
 
 
-def wait_for_path(address: str, subsystem_nqn: str, host_nqn: str) -> NvmePath:
+def wait_for_path(address: str, subsystem_nqn: str, host_nqn: str, **options: Any) -> NvmePath:
     def try_connect() -> Optional[NvmePath]:
         try:
-            return NvmePath(address, subsystem_nqn, host_nqn)
+            return NvmePath(address, subsystem_nqn, host_nqn, **options)
         except ConnectionError:
             return None
 
@@ -168,10 +173,14 @@ class NvmeInitiator:
             cluster.run("volume", "map", volume, name)
         self._subsystem = cluster.run_json("nvme", "list")["subsystems"][0]
 
-    def connect_path(self, controller: str) -> NvmePath:
-        """Retry until the controller accepts the path."""
+    def connect_path(self, controller: str, **options: Any) -> NvmePath:
+        """Retry until the controller accepts the path. options go to NvmePath."""
         address = self._subsystem["addresses"][CONTROLLERS.index(controller)]
-        return wait_for_path(address, self._subsystem["nqn"], self.nqn)
+        return wait_for_path(address, self._subsystem["nqn"], self.nqn, **options)
+
+    def connect_path_once(self, controller: str, **options: Any) -> NvmePath:
+        address = self._subsystem["addresses"][CONTROLLERS.index(controller)]
+        return NvmePath(address, self._subsystem["nqn"], self.nqn, **options)
 
 
 def get_namespace_id(cluster: Cluster, volume: str) -> int:

@@ -36,14 +36,15 @@ class HostGroup {
     rate_shares_ =
         compute_host_shares(pool_of_host, workload_.is_skewed && workload_.is_open_loop());
 
-    const std::string origin = read_local_machine().get_origin();
+    const LocalMachine& machine = read_local_machine();
     for (uint32_t index = 0; index < workload_.host_count; ++index) {
       Worker& worker = *std::ranges::min_element(workers_, {}, &Worker::rate_share);
       worker.rate_share += rate_shares_[index];
       LoadVolume& volume = volumes_[index % volumes_.size()];
       const PoolLocator& pool = volume.description.pool;
       // One host per volume is enough to report that its pool stalls.
-      const PoolClientOptions options{.origin = origin,
+      const PoolClientOptions options{.identity = machine.get_identity(),
+                                      .origin = machine.get_origin(),
                                       .request_timeout = workload_.timeout,
                                       .is_logging_enabled = index < volumes_.size()};
       const LoadContext context{*worker.runtime, workload_, worker.statistics, should_stop_};

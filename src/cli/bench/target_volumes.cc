@@ -25,7 +25,8 @@ constexpr Duration kJournalPollInterval = std::chrono::milliseconds(20);
 
 ClusterClientOptions make_client_options(const Workload& workload) {
   return {.control_timeout = workload.timeout,
-          .pool_options = {.origin = read_local_machine().get_origin(),
+          .pool_options = {.identity = read_local_machine().get_identity(),
+                           .origin = read_local_machine().get_origin(),
                            .request_timeout = workload.timeout},
           .locate_volume = locate_volume_with_manager};
 }

@@ -1,5 +1,7 @@
 #include "frontend/native/host_service.h"
 
+#include "frontend/native/peer_address.h"
+
 namespace pairstore {
 namespace {
 
@@ -21,14 +23,6 @@ void send_reply_frame(Connection& connection, const HostRequest& request, Result
       {view_struct_bytes(reply), result ? *result : view_as_bytes(result.error().message)});
 }
 
-// Protocol Buffers keep the last value of a field, so this replaces one that the client has sent.
-Bytes append_peer_address(ByteSpan open_session, const std::string& peer_address) {
-  proto::OpenSession suffix;
-  suffix.set_peer_address(peer_address);
-  const std::string encoding = std::string(view_as_text(open_session)) + suffix.SerializeAsString();
-  return copy_bytes(view_as_bytes(encoding));
-}
-
 }  // namespace
 
 HostService::HostService(Clock& clock, const PoolLocator& pool, PoolPort& port)
@@ -45,6 +39,7 @@ void HostService::add_connection(std::unique_ptr<Connection> connection, bool is
       .connection = std::move(connection),
       .slot = std::move(slot),
       .path = {.credential_id = principal.credential_id, .is_relayed = is_relayed}};
+  if (!is_relayed) host.peer_address = host.connection->get_peer_host();
   host.channel = port_.open_channel(
       principal, HostKind::kNative,
       [this, &host](const HostRequest& request, const Result<ByteSpan>& result, Lsn committed_lsn) {
@@ -96,10 +91,13 @@ void HostService::handle_frame(Host& host, FrameType type, ByteSpan body) {
   if (request->client_id != 0) host.path.client_id = request->client_id;
   if (host.path.volume_id == 0) host.path.volume_id = request->volume_id;
 
-  if (request->opcode == HostOpcode::kKeepalive) send_announcement(host);
-  if (request->opcode == HostOpcode::kOpenSession) {
-    const std::string peer_address = host.path.is_relayed ? "" : host.connection->get_peer_host();
-    host.channel->submit_request(*request, append_peer_address(body, peer_address));
+  if (request->opcode == HostOpcode::kKeepalive) {
+    send_announcement(host);
+    host.channel->submit_request(*request, view_as_bytes(host.peer_address));
+  } else if (request->opcode == HostOpcode::kOpenSession && !host.path.is_relayed) {
+    const std::string message =
+        std::string(view_as_text(body)) + encode_peer_address(host.peer_address);
+    host.channel->submit_request(*request, copy_bytes(view_as_bytes(message)));
   } else {
     host.channel->submit_request(*request, body);
   }
@@ -133,6 +131,8 @@ void HostService::handle_tick() {
     if (host.is_paused && host.connection->get_queued_bytes() == 0) {
       host.inactivity.record_activity();
       send_announcement(host);
+      host.channel->submit_request(
+          {.client_id = host.path.client_id, .opcode = HostOpcode::kKeepalive}, ByteSpan());
     }
   }
   std::erase_if(hosts_, [this](const auto& entry) {

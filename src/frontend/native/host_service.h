@@ -33,6 +33,7 @@ class HostService final : public FrontEnd {
     ConnectionSlot slot;
     std::unique_ptr<RequestChannel> channel;
     HostPath path;
+    std::string peer_address;  // Empty if the partner relays the connection.
     bool is_paused = false;
     InactivityTimer inactivity;
   };

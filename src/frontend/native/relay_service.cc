@@ -1,6 +1,8 @@
 #include "frontend/native/relay_service.h"
 
 #include "base/test_hooks.h"
+#include "frontend/native/peer_address.h"
+#include "protocol/host_protocol.h"
 
 namespace pairstore {
 namespace {
@@ -33,7 +35,14 @@ void RelayService::forward_frames(std::list<Relay>::iterator relay, Connection& 
       .on_frame =
           [relay, &source, &destination](FrameType type, ByteSpan body) {
             relay->inactivity.record_activity();
-            destination.send_frame(type, {body});
+            ByteSpan payload = body;
+            const auto request = consume_struct<HostRequest>(payload);
+            const bool opens_session = type == FrameType::kHostRequest && request &&
+                                       request->opcode == HostOpcode::kOpenSession &&
+                                       payload.size() <= kMaxCommandSize;
+            const std::string suffix =
+                opens_session ? encode_peer_address(source.get_peer_host()) : "";
+            destination.send_frame(type, {body, view_as_bytes(suffix)});
             if (destination.get_queued_bytes() > kMaxQueuedBytes) source.set_reading_paused(true);
           },
       .on_close = [this, relay](const Error& /*error*/) { relays_.erase(relay); },

@@ -17,22 +17,29 @@ struct Batch {
 }  // namespace
 
 std::unique_ptr<PoolSession> create_host_session(Subsystem& subsystem, const HostIdentity& host,
-                                                 Callback<> on_change,
+                                                 const Initiator& initiator, Callback<> on_change,
                                                  Callback<const Error&> on_failure) {
+  std::optional<WriterIdentity> identity;
+  if (!initiator.host_identifier.empty())
+    identity = make_stock_identity(host.name, initiator.host_identifier);
   return std::make_unique<PoolSession>(
       PoolSession::Options{.clock = subsystem.runtime,
                            .port = subsystem.port,
                            .principal = host.get_principal(),
                            .incarnation = subsystem.runtime.generate_random(),
+                           .identity = identity,
+                           .peer_address = initiator.peer_address,
                            .on_change = std::move(on_change),
                            .on_failure = std::move(on_failure)});
 }
 
-Association::Association(Subsystem& subsystem, std::optional<HostIdentity> host, Queue& admin_queue,
+Association::Association(Subsystem& subsystem, std::optional<HostIdentity> host,
+                         Initiator initiator, Queue& admin_queue,
                          const AdminQueue::Options& options)
     : subsystem_(subsystem),
       controller_id_(options.controller_id),
       host_(std::move(host)),
+      initiator_(std::move(initiator)),
       admin_queue_(admin_queue),
       admin_(subsystem, *admin_queue.connection, options) {}
 
@@ -103,7 +110,7 @@ void Association::handle_io_command(Queue& queue, const Command& command, ByteSp
 void Association::open_session() {
   if (session_ || !host_ || !subsystem_.port.is_serving()) return;
   session_ = create_host_session(
-      subsystem_, *host_, [this] { update_io_flow_control(); },
+      subsystem_, *host_, initiator_, [this] { update_io_flow_control(); },
       [this](const Error& error) { close(error.message); });
   session_->open();
 }
@@ -168,6 +175,11 @@ void Association::release_unused_session() {
 
 bool Association::is_host_active() const {
   return !io_queues_.empty() && !is_shut_down() && !has_missed_keep_alive(Duration::zero());
+}
+
+bool Association::is_host_reachable(Duration idle_timeout) const {
+  return is_host_active() && (admin_.get_keep_alive_timeout() != Duration::zero() ||
+                              !inactivity_.has_exceeded(idle_timeout));
 }
 
 bool Association::has_missed_keep_alive(Duration grace_period) const {

@@ -19,9 +19,17 @@ struct Queue {
   InactivityTimer age;
 };
 
+// Tells apart the machines that connect with one NQN.
+struct Initiator {
+  std::string host_identifier;  // Of the Connect command. Empty for a session that does not write.
+  std::string peer_address;
+
+  bool operator==(const Initiator&) const = default;
+};
+
 // Requires that the controller serves the pool. See PoolSession::Options for the callbacks.
 std::unique_ptr<PoolSession> create_host_session(Subsystem& subsystem, const HostIdentity& host,
-                                                 Callback<> on_change,
+                                                 const Initiator& initiator, Callback<> on_change,
                                                  Callback<const Error&> on_failure);
 
 // A host's admin queue and I/O queues, which NVMe calls a controller.
@@ -32,8 +40,8 @@ std::unique_ptr<PoolSession> create_host_session(Subsystem& subsystem, const Hos
 class Association {
  public:
   // host is absent for the discovery subsystem.
-  Association(Subsystem& subsystem, std::optional<HostIdentity> host, Queue& admin_queue,
-              const AdminQueue::Options& options);
+  Association(Subsystem& subsystem, std::optional<HostIdentity> host, Initiator initiator,
+              Queue& admin_queue, const AdminQueue::Options& options);
 
   // Returns false if the queue's ID is in use, or the host has not enabled the controller.
   [[nodiscard]] bool can_attach(uint16_t queue_id) const;
@@ -61,6 +69,9 @@ class Association {
   [[nodiscard]] bool is_shut_down() const { return admin_.is_shut_down(); }
   // True if the host has I/O queues and has met its keep-alive timeout.
   [[nodiscard]] bool is_host_active() const;
+  // The same, but a host without a keep-alive timeout must have sent a command within idle_timeout.
+  [[nodiscard]] bool is_host_reachable(Duration idle_timeout) const;
+  [[nodiscard]] const Initiator& get_initiator() const { return initiator_; }
   [[nodiscard]] uint16_t get_controller_id() const { return controller_id_; }
   [[nodiscard]] const std::optional<HostIdentity>& get_host() const { return host_; }
 
@@ -73,6 +84,7 @@ class Association {
   Subsystem& subsystem_;
   uint16_t controller_id_;
   std::optional<HostIdentity> host_;
+  Initiator initiator_;
   Queue& admin_queue_;
   AdminQueue admin_;
   std::map<uint16_t, Queue*> io_queues_;  // By queue ID.

@@ -77,6 +77,8 @@ StatusCode translate_error(const Error& error) {
       return StatusCode::kWriteProtected;
     case ErrorCode::kReservationConflict:
       return StatusCode::kReservationConflict;
+    case ErrorCode::kClaimPending:
+      return StatusCode::kInternalPathError;
     case ErrorCode::kPermissionDenied:
       return StatusCode::kAccessDenied;
     default:

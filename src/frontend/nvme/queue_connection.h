@@ -33,6 +33,7 @@ class QueueConnection final : private StreamHandler {
 
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] uint16_t get_queue_id() const { return queue_id_; }
+  [[nodiscard]] std::string get_peer_host() const { return stream_->get_peer_host(); }
   [[nodiscard]] size_t get_queued_bytes() const { return stream_->get_queued_bytes(); }
 
  private:

@@ -12,6 +12,9 @@ constexpr Duration kTickInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxConnectionCount = 4096;
 constexpr ptrdiff_t kMaxAnonymousCount = 128;
 constexpr Duration kMaxAnonymousAge = std::chrono::seconds(30);
+// After this silence, an initiator without keep-alives yields to another machine with its NQN.
+constexpr Duration kIdleTimeout = std::chrono::seconds(10);
+constexpr Duration kSecondMachineEventInterval = std::chrono::minutes(1);
 // Linux's default reconnect delay is 10 s, and its default controller loss timeout 600 s.
 constexpr ProtocolTraits kTraits{.name = "nvme",
                                  .reconnect_timeout = std::chrono::seconds(15),
@@ -34,10 +37,11 @@ bool is_authentication_command(const Command& command) {
 
 }  // namespace
 
-Target::Target(Runtime& runtime, const PoolLocator& pool, size_t controller_index, PoolPort& port)
+Target::Target(Runtime& runtime, const PoolLocator& pool, size_t controller_index, PoolPort& port,
+               EventSink* events)
     : subsystem_{.runtime = runtime,
                  .pool = pool,
-                 .logger = Logger(pool.get_pool().name + " nvme"),
+                 .logger = Logger(pool.get_pool().name + " nvme", events),
                  .port = port,
                  .cleanup_timer = runtime.create_timer([this] { destroy_closed_connections(); })},
       controller_index_(controller_index),
@@ -105,7 +109,7 @@ void Target::open_notification_session(CredentialId credential_id, bool is_depar
   NotificationSession& notification = notification_sessions_[credential_id];
   notification.is_departure = is_departure;
   notification.session = create_host_session(
-      subsystem_, get_host_identity(*host),
+      subsystem_, get_host_identity(*host), /*initiator=*/{},
       [this] { subsystem_.cleanup_timer->start(Duration::zero()); }, [](const Error& /*error*/) {});
   notification.session->open();
 }
@@ -233,6 +237,8 @@ std::expected<Association*, StatusCode> Target::create_association(Queue& queue,
                                                                    const Command& command,
                                                                    const ConnectData& request) {
   std::optional<HostIdentity> host;
+  const Initiator initiator{.host_identifier = {request.host_id.begin(), request.host_id.end()},
+                            .peer_address = queue.connection->get_peer_host()};
   if (const std::string nqn = parse_nqn(request.subsystem_nqn); nqn != kDiscoveryNqn) {
     // After a final refusal, Linux deletes the path instead of connecting again.
     if (!subsystem_.view) return std::unexpected(StatusCode::kControllerBusy);
@@ -243,11 +249,14 @@ std::expected<Association*, StatusCode> Target::create_association(Queue& queue,
       return std::unexpected(StatusCode::kInvalidHost);
     }
     host = get_host_identity(*registered_host);
+    if (refuse_second_machine(*host, initiator))
+      return std::unexpected(StatusCode::kControllerBusy);
   }
   const AdminQueue::Options options{.controller_id = allocate_controller_id(),
                                     .is_discovery = !host,
                                     .keep_alive_timeout_ms = command.dword12};
-  return &associations_.try_emplace(next_id_++, subsystem_, host, queue, options).first->second;
+  return &associations_.try_emplace(next_id_++, subsystem_, host, initiator, queue, options)
+              .first->second;
 }
 
 std::expected<Association*, StatusCode> Target::find_association(const ConnectData& request) {
@@ -279,8 +288,29 @@ uint16_t Target::allocate_controller_id() {
   }
 }
 
-void Target::close_other_associations(const Association& newest) {
+bool Target::refuse_second_machine(const HostIdentity& host, const Initiator& initiator) {
+  for (const auto& [id, association] : associations_) {
+    if (association.get_host() != host || association.get_initiator() == initiator ||
+        !association.is_host_reachable(kIdleTimeout)) {
+      continue;
+    }
+    if (refusal_event_ages_.try_emplace(host.credential_id).second) {
+      subsystem_.logger.make_event_logger("writer").log_warning(
+          "refused a second machine at {} with the NQN of host '{}', which is connected from {}; "
+          "give each machine its own /etc/nvme/hostnqn and /etc/nvme/hostid",
+          initiator.peer_address, host.name, association.get_initiator().peer_address);
+    }
+    return true;
+  }
+  return false;
+}
+
+void Target::close_other_associations(Association& newest) {
   if (!newest.get_host()) return;
+  if (refuse_second_machine(*newest.get_host(), newest.get_initiator())) {
+    newest.close("another machine is connected with its NQN");
+    return;
+  }
   for (auto& [id, association] : associations_) {
     if (&association != &newest && association.get_host() == newest.get_host()) {
       association.close("the host has connected again");
@@ -328,6 +358,10 @@ void Target::update_view() {
 
 void Target::handle_tick() {
   update_view();
+  for (auto& [credential_id, age] : refusal_event_ages_) age.add_tick(kTickInterval);
+  std::erase_if(refusal_event_ages_, [](const auto& entry) {
+    return entry.second.has_exceeded(kSecondMachineEventInterval);
+  });
   for (auto& [id, association] : associations_) association.handle_tick(kTickInterval);
   for (auto& [id, queue] : queues_) {
     queue.age.add_tick(kTickInterval);

@@ -8,7 +8,8 @@ namespace pairstore::nvme {
 // connection through Connect and authentication to its association.
 class Target final : public FrontEnd {
  public:
-  Target(Runtime& runtime, const PoolLocator& pool, size_t controller_index, PoolPort& port);
+  Target(Runtime& runtime, const PoolLocator& pool, size_t controller_index, PoolPort& port,
+         EventSink* events = nullptr);
 
   // Does nothing if the controller has no nvme_address.
   Status listen();
@@ -41,7 +42,9 @@ class Target final : public FrontEnd {
   std::expected<Association*, StatusCode> find_association(const ConnectData& request);
   Association* find_controller(uint16_t controller_id);
   uint16_t allocate_controller_id();
-  void close_other_associations(const Association& newest);
+  // True if another machine with the host's NQN is connected and reachable. Records an event then.
+  bool refuse_second_machine(const HostIdentity& host, const Initiator& initiator);
+  void close_other_associations(Association& newest);
 
   void update_flow_control(Queue& queue) const;
   void close_queue(Queue& queue, std::string_view reason) const;
@@ -56,6 +59,8 @@ class Target final : public FrontEnd {
   std::map<uint64_t, Queue> queues_;              // Oldest first.
   std::map<uint64_t, Association> associations_;  // Oldest first.
   std::map<CredentialId, NotificationSession> notification_sessions_;
+  // Since the last event about a second machine of each host.
+  std::map<CredentialId, InactivityTimer> refusal_event_ages_;
   uint64_t next_id_ = 0;
   uint16_t controller_counter_ = 0;
   PeriodicTimer tick_timer_;

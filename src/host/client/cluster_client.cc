@@ -5,6 +5,7 @@
 #include "config/topology.h"
 #include "protocol/volume_identity.h"
 #include "protocol/volume_rules.h"
+#include "protocol/writer_name.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
@@ -14,6 +15,7 @@ namespace {
 // waits once for a frozen manager.
 constexpr Duration kLookupRetryDelay = std::chrono::seconds(10);
 constexpr Duration kCutoverPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kClaimRetryInterval = std::chrono::milliseconds(250);
 
 // How long a search that has found a volume waits for other pools to report the same name.
 constexpr Duration kDuplicateSearchTimeout = std::chrono::milliseconds(500);
@@ -32,7 +34,7 @@ void add_search_result(SearchState& search, const PoolLocator& pool,
     search.result = VolumeDescription{
         pool, info.id(), info.name(), info.size_bytes(), info.is_read_only(), info.identity()};
     for (const auto& writer : info.access().writers()) {
-      search.result->writer_names.push_back(writer.name());
+      search.result->writers.push_back(get_stored_identity(writer, writer.name()));
     }
     return;
   }
@@ -131,7 +133,13 @@ Task<Result<VolumeDescription>> ClusterClient::claim_volume(
   conditions.set_is_forced(mode == AttachMode::kForced);
   proto::Command command;
   *command.mutable_access()->mutable_attach_volume() = conditions;
-  const Status status = co_await get_volume_client(volume).execute_command(command);
+  const TimePoint start_time = runtime_.get_time();
+  Status status = co_await get_volume_client(volume).execute_command(command);
+  while (!status && status.error().code == ErrorCode::kClaimPending &&
+         runtime_.get_time() - start_time < options_.control_timeout.value_or(Duration::max())) {
+    co_await sleep_for(runtime_, kClaimRetryInterval);
+    status = co_await get_volume_client(volume).execute_command(command);
+  }
   if (!status) co_return forward_error(status);
   co_return volume;
 }

@@ -19,7 +19,7 @@ struct VolumeDescription {
   uint64_t size_bytes = 0;
   bool is_read_only = false;
   proto::VolumeIdentity identity;
-  std::vector<std::string> writer_names;  // Empty for a registered host.
+  std::vector<WriterIdentity> writers;  // For a registered host, only its own.
 };
 
 using VolumeLocator = Task<Result<PoolLocator>> (*)(Clock&, const ClusterConfig&, std::string);

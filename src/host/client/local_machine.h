@@ -3,16 +3,21 @@
 
 #include <string>
 
+#include "protocol/writer_identity.h"
+
 namespace pairstore {
 
 struct LocalMachine {
   std::string node_name;
-  std::string machine_id;  // Empty in a container without /etc/machine-id.
+  std::string machine_id;  // Confidential. Empty in a container without /etc/machine-id.
+  std::string boot_id;
 
-  // Returns PoolClientOptions::origin for a client that is not a gateway.
+  // These return the PoolClientOptions of a client that is not a gateway.
+  [[nodiscard]] WriterIdentity get_identity() const;
   [[nodiscard]] std::string get_origin() const;
 };
 
-LocalMachine read_local_machine();
+// Reads the machine once per process, so that all clients of a process have one identity.
+const LocalMachine& read_local_machine();
 
 }  // namespace pairstore

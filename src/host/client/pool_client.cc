@@ -24,6 +24,11 @@ proto::Command make_attach_command(VolumeId volume_id, bool is_forced) {
   return command;
 }
 
+// True if the pool is below feature level 3.
+bool is_identity_refused(const Result<proto::SessionGrant>& grant) {
+  return grant ? !grant->accepts_identity() : grant.error().code == ErrorCode::kInvalidArgument;
+}
+
 // Adds the session and the control messages to a RequestDispatcher.
 class SessionClient final : public PoolClient {
  public:
@@ -229,19 +234,35 @@ class SessionClient final : public PoolClient {
     session_condition_.notify_all();
   }
 
-  Task<Status> open_and_fence() {
+  Task<Result<proto::SessionGrant>> request_session(ClientId expired_client_id,
+                                                    bool states_identity) {
     proto::OpenSession request;
     request.set_instance_name(options_.instance_name);
-    request.set_origin(options_.origin);
+    if (states_identity) {
+      *request.mutable_identity() = encode_writer_identity(*options_.identity);
+    } else {
+      request.set_origin(options_.origin);
+      if (!options_.released_instance_name.empty()) {
+        request.set_instance_name(options_.released_instance_name);
+      }
+    }
     request.set_can_resume_writes(true);
     request.set_incarnation(incarnation_);
-    request.set_expired_client_id(
-        std::max(get_statistics().client_id, options_.last_older_client_id));
+    request.set_expired_client_id(expired_client_id);
     request.set_first_client_id(first_client_id_);
-    dispatcher_.set_session(0, /*is_ready=*/false);
     const auto reply = co_await exchange_message(HostOpcode::kOpenSession,
                                                  request.SerializeAsString(), Purpose::kSession);
-    const auto grant = parse_reply<proto::SessionGrant>(reply);
+    co_return parse_reply<proto::SessionGrant>(reply);
+  }
+
+  Task<Status> open_and_fence() {
+    const ClientId expired_id = std::max(get_statistics().client_id, options_.last_older_client_id);
+    dispatcher_.set_session(0, /*is_ready=*/false);
+    Result<proto::SessionGrant> grant =
+        co_await request_session(expired_id, options_.identity.has_value());
+    if (options_.identity && is_identity_refused(grant)) {
+      grant = co_await request_session(expired_id, /*states_identity=*/false);
+    }
     if (!grant) co_return forward_error(grant);
     if (first_client_id_ == 0) first_client_id_ = grant->client_id();
 

@@ -7,6 +7,7 @@
 #include "base/task.h"
 #include "config/cluster_config.h"
 #include "protocol/host.pb.h"
+#include "protocol/writer_identity.h"
 #include "runtime/runtime.h"
 
 namespace pairstore {
@@ -15,7 +16,11 @@ struct PoolClientOptions {
   // Stable across restarts of this client. If it is not empty, the client fences every earlier
   // incarnation with the same name before it sends its first read, write or command.
   std::string instance_name;
-  // With the cluster file, the machine or gateway that writes. See protocol/writer_name.h.
+  // The machine, boot and gateway that write. The pool adds the host.
+  std::optional<WriterIdentity> identity;
+  // A pool below feature level 3 gets these instead of identity, and instead of instance_name
+  // unless the first is empty. See protocol/writer_name.h.
+  std::string released_instance_name;
   std::string origin;
   // Without a timeout a request waits until the pool answers it. A write that fails with kTimeout
   // has an unknown outcome, but is never applied after a write that is submitted after the failure.

@@ -1,5 +1,7 @@
 #include "host/gateway/gateway_identity.h"
 
+#include <absl/strings/escaping.h>
+
 #include <filesystem>
 
 #include "host/client/local_machine.h"
@@ -16,21 +18,29 @@ Result<GatewayIdentity> make_gateway_identity(const std::string& socket_path) {
     return make_error(ErrorCode::kInvalidArgument, "cannot resolve the socket path '{}': {}",
                       socket_path, error.message());
   }
-  const LocalMachine machine = read_local_machine();
-  return GatewayIdentity{.instance_name = fmt::format("nbd:{}:{}:{}", machine.node_name,
-                                                      machine.machine_id, path.string()),
-                         .origin = make_gateway_origin(machine.get_origin(), path.string())};
+  const LocalMachine& machine = read_local_machine();
+  WriterIdentity writer = machine.get_identity();
+  writer.socket_path = absl::CEscape(path.string());
+  return GatewayIdentity{
+      .writer = writer,
+      .instance_name = fmt::format("gateway:{:016x}:{:016x}:{}", writer.machine_id, writer.boot_id,
+                                   path.string()),
+      .released_instance_name =
+          fmt::format("nbd:{}:{}:{}", machine.node_name, machine.machine_id, path.string()),
+      .origin = make_gateway_origin(machine.get_origin(), path.string())};
 }
 
 std::string make_device_socket_path(std::string_view device_name) {
   return fmt::format("/run/pairstore-{}.sock", device_name);
 }
 
-bool is_abandoned_gateway(const GatewayIdentity& identity, const std::string& writer_name) {
-  const std::string own_name = make_writer_name(identity.origin);
-  const std::string socket_path = get_writer_socket_path(writer_name);
-  if (socket_path.empty() || writer_name == own_name ||
-      get_writer_machine(writer_name) != get_writer_machine(own_name)) {
+bool is_abandoned_gateway(const GatewayIdentity& identity, const WriterIdentity& writer) {
+  WriterIdentity own = identity.writer;
+  own.host_name = writer.host_name;  // The pool compares the credentials.
+  std::string socket_path;
+  if (!writer.is_gateway() || writer.socket_path == own.socket_path ||
+      compare_writers(writer, "", own, "") != WriterMatch::kSameBoot ||
+      !absl::CUnescape(writer.socket_path, &socket_path)) {
     return false;
   }
   const std::string file_name = std::filesystem::path(socket_path).stem();

@@ -1,6 +1,7 @@
 #include "host/gateway/volume_claims.h"
 
 #include "protocol/volume_identity.h"
+#include "protocol/writer_name.h"
 #include "runtime/linux/uring_runtime.h"
 
 namespace pairstore {
@@ -12,7 +13,8 @@ Status run_claim_client(const ClaimRequest& request, bool keeps_claims,
   const auto runtime = UringRuntime::create();
   if (!runtime) return forward_error(runtime);
   ClusterClientOptions options{.locate_volume = request.locate_volume};
-  options.pool_options = {.origin = request.gateway.origin,
+  options.pool_options = {.identity = request.gateway.writer,
+                          .origin = request.gateway.origin,
                           .request_timeout = options.control_timeout,
                           .keeps_claims = keeps_claims,
                           .is_logging_enabled = false};
@@ -29,8 +31,10 @@ proto::AccessCommand::AttachVolume make_claim_conditions(const ClaimRequest& req
     *conditions.mutable_expected_identity() = *request.resumed_identity;
     conditions.set_is_resumption(true);
   }
-  for (const std::string& name : volume.writer_names) {
-    if (is_abandoned_gateway(request.gateway, name)) conditions.add_replaced_writer_names(name);
+  for (const WriterIdentity& writer : volume.writers) {
+    if (is_abandoned_gateway(request.gateway, writer)) {
+      conditions.add_replaced_writer_names(format_writer_name(writer));
+    }
   }
   return conditions;
 }
@@ -39,7 +43,7 @@ Result<VolumeDescription> claim_volume(const ClaimRequest& request, UringRuntime
                                        ClusterClient& client, const std::string& name) {
   const auto volume = runtime.run_task(client.find_mapped_volume(name));
   if (!volume) return volume;
-  if (!volume->writer_names.empty() && request.mode == AttachMode::kDefault) {
+  if (!volume->writers.empty() && request.mode == AttachMode::kDefault) {
     // See replaced_writer_names. After a failure, the claim reports the error.
     std::ignore = runtime.run_task(client.get_volume_client(*volume).open_session());
   }

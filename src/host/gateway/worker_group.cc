@@ -74,6 +74,9 @@ class Worker final : public nbd::ConnectionServer {
       const ClusterClientOptions options{
           .pool_options = {
               .instance_name = fmt::format("{}:{}", identity.instance_name, volume.name),
+              .identity = identity.writer,
+              .released_instance_name =
+                  fmt::format("{}:{}", identity.released_instance_name, volume.name),
               .origin = identity.origin}};
       exports.push_back(
           make_export(clients_.emplace_back(*runtime_, *volume.pool.cluster, options), volume));

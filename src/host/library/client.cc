@@ -111,6 +111,7 @@ Result<std::unique_ptr<Cluster>> open_cluster(const std::string& config_path,
   const ClusterClientOptions client_options{
       .control_timeout = options.open_timeout,
       .pool_options = {.instance_name = options.instance_name,
+                       .identity = read_local_machine().get_identity(),
                        .origin = read_local_machine().get_origin(),
                        .request_timeout = options.request_timeout,
                        .is_logging_enabled = false},

@@ -3,6 +3,7 @@
 #include "protocol/api/volume_locator.h"
 #include "protocol/volume_identity.h"
 #include "protocol/volume_rules.h"
+#include "protocol/writer_name.h"
 
 namespace pairstore {
 namespace {
@@ -25,8 +26,10 @@ Json describe_volume(const LocatedVolume& volume) {
     if (mapping.needs_remap()) hosts.back()["needs_remap"] = true;
   }
   Json writers = Json::array();
-  for (const proto::VolumeAccess::Writer& writer : access.writers())
-    writers.push_back(writer.name());
+  for (const proto::VolumeAccess::Writer& writer : access.writers()) {
+    const std::string name = format_holder_name(get_stored_identity(writer, writer.name()));
+    if (writers.empty() || writers.back() != name) writers.push_back(name);
+  }
   Json fences = Json::array();
   for (const proto::VolumeAccess::Fence& fence : access.fences()) {
     if (!fence.is_lifted()) fences.push_back(fence.host_name());

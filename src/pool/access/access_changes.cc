@@ -2,7 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "protocol/host_rules.h"
+#include "protocol/writer_name.h"
 
 namespace pairstore {
 namespace {
@@ -17,7 +20,10 @@ std::string describe_detach(const PoolState& state, ClientId client_id) {
 
 std::string describe_fencing(const PoolState& state, const Volume* volume) {
   if (volume == nullptr) return "";
-  const auto writer_names = state.get_access().get_claims().list_writers(volume->id());
+  std::set<std::string> writer_names;
+  for (const WriterIdentity& writer : state.get_access().get_claims().list_writers(volume->id())) {
+    writer_names.insert(format_holder_name(writer));
+  }
   if (writer_names.empty()) return "";
   return fmt::format(", taking {} from {}", volume->name(), fmt::join(writer_names, " and "));
 }

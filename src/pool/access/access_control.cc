@@ -8,11 +8,19 @@
 #include "protocol/writer_name.h"
 
 namespace pairstore {
+namespace {
 
-Status AccessControl::load(const proto::AccessState& state) {
+bool is_fence_of(const proto::VolumeAccess::Fence& fence, const WriterSession& writer) {
+  return get_stored_identity(fence, fence.host_name()).contains(writer.identity);
+}
+
+}  // namespace
+
+Status AccessControl::load(const proto::PoolMetadata& metadata) {
+  const proto::AccessState& state = metadata.access();
   hosts_ = {};
   claims_.remove_all_volumes();
-  writer_sessions_.load(state);
+  claims_.set_typed_writers(state.has_typed_writers());
   mappings_by_credential_.clear();
   mappings_by_volume_.clear();
   mapping_count_ = 0;
@@ -20,21 +28,22 @@ Status AccessControl::load(const proto::AccessState& state) {
     if (Status status = hosts_.put_host(host); !status) return status;
   }
   for (const auto& volume : state.volumes()) load_volume(volume.id(), volume.access());
-  return {};
-}
-
-void AccessControl::load_legacy_sessions(const proto::PoolMetadata& metadata) {
+  writer_sessions_.clear();
   for (const proto::PoolMetadata::HostSession& session : metadata.sessions()) {
     proto::OpenSession request;
-    request.set_instance_name(session.instance_name());
     request.set_credential_id(session.credential_id());
-    begin_session(session.client_id(), request);
+    // The AccessState of release 0.1.0 has no sessions.
+    if (!catalog_.has_lifetime()) request.set_instance_name(session.instance_name());
+    if (!session.is_fenced()) begin_session(session.client_id(), request);
   }
+  writer_sessions_.load(state);
+  return {};
 }
 
 void AccessControl::save(proto::AccessState& state) const {
   for (const auto& [name, host] : hosts_.get_records()) *state.add_hosts() = host;
-  writer_sessions_.save(state);
+  writer_sessions_.save(claims_.get_rules(), state);
+  state.set_has_typed_writers(has_typed_writers());
   for (const auto& [name, volume] : catalog_.get_volumes()) {
     proto::VolumeAccess access = describe_volume(volume.id(), /*includes_client_ids=*/true);
     if (access.ByteSizeLong() == 0) continue;
@@ -53,6 +62,18 @@ std::string_view AccessControl::get_host_name(CredentialId credential_id) const 
   if (credential_id == kAdministratorCredentialId) return kAdministratorHostName;
   const proto::HostRecord* host = hosts_.find_by_credential(credential_id);
   return host == nullptr ? std::string_view() : host->name();
+}
+
+proto::VolumeAccess AccessControl::describe_own_writers(VolumeId volume_id,
+                                                        CredentialId credential_id) const {
+  proto::VolumeAccess access;
+  for (const WriterIdentity& writer : claims_.list_writers(volume_id)) {
+    if (writer.host_name != get_host_name(credential_id)) continue;
+    proto::VolumeAccess::Writer& entry = *access.add_writers();
+    entry.set_name(format_writer_name(writer));
+    *entry.mutable_identity() = encode_writer_identity(writer);
+  }
+  return access;
 }
 
 proto::VolumeAccess AccessControl::describe_volume(VolumeId volume_id) const {
@@ -158,22 +179,22 @@ Status AccessControl::check_movable(const Volume& volume) const {
 
 Status AccessControl::check_follower(ClientId client_id, const proto::VolumeAccess& access) const {
   const WriterSession client = get_writer(client_id);
-  const auto is_of_host = [&client](const proto::VolumeAccess::Mapping& mapping) {
-    return mapping.host_name() == client.name;
+  const std::string& host_name = client.identity.host_name;
+  const auto is_of_host = [&host_name](const proto::VolumeAccess::Mapping& mapping) {
+    return mapping.host_name() == host_name;
   };
-  if (get_writer_host(client.name) != kAdministratorHostName &&
-      absl::c_none_of(access.mappings(), is_of_host)) {
+  if (!client.identity.is_administrator() && absl::c_none_of(access.mappings(), is_of_host)) {
     return make_error(ErrorCode::kPermissionDenied,
-                      "the volume was not mapped to host '{}' when it moved", client.name);
+                      "the volume was not mapped to host '{}' when it moved", host_name);
   }
   const auto excludes_client = [&client](const proto::VolumeAccess::Fence& fence) {
-    return is_fenced_client(fence, client);
+    return is_fence_of(fence, client) && is_fenced_client(fence, client);
   };
   if (absl::c_none_of(access.fences(), excludes_client)) return {};
   return make_error(
       ErrorCode::kReservationConflict,
       "host '{}' was fenced from the volume before it moved; attach again from a new process",
-      client.name);
+      format_holder_name(client.identity));
 }
 
 Status AccessControl::check_incoming_follower(ClientId client_id,
@@ -188,7 +209,7 @@ Status AccessControl::check_incoming_follower(ClientId client_id,
   return make_error(
       ErrorCode::kReservationConflict,
       "host '{}' was fenced from the volume after it moved; attach again from a new process",
-      client.name);
+      format_holder_name(client.identity));
 }
 
 Status AccessControl::check_command(CredentialId credential_id, const proto::Command& command) {
@@ -207,15 +228,33 @@ Status AccessControl::check_command(CredentialId credential_id, const proto::Com
 Status AccessControl::check_detached(const std::string& volume_name) const {
   const Volume* volume = catalog_.find_by_name(volume_name);
   if (volume == nullptr) return {};
-  std::vector<std::string> names = claims_.list_writers(volume->id());
-  if (!catalog_.has_lifetime()) std::erase(names, kAdministratorHostName);
-  if (names.empty() || (is_mutation_enabled("shared-writers") && !claims_.check_exclusive(*volume)))
+  std::vector<WriterIdentity> writers = claims_.list_writers(volume->id());
+  if (!catalog_.has_lifetime())
+    std::erase_if(writers, std::mem_fn(&WriterIdentity::is_administrator));
+  if (writers.empty() ||
+      (is_mutation_enabled("shared-writers") && !claims_.check_exclusive(*volume)))
     return {};
+  const WriterIdentity& first = writers.front();
   return make_error(ErrorCode::kFailedPrecondition,
                     "volume '{}' is attached for writing by host '{}'{}; detach it there, or fence "
                     "every writer with --force",
-                    volume_name, names.front(),
-                    names.size() == 1 ? "" : fmt::format(" and {} more", names.size() - 1));
+                    volume_name, format_holder_name(first),
+                    writers.size() == 1 ? "" : fmt::format(" and {} more", writers.size() - 1));
+}
+
+Status AccessControl::apply_record(const proto::WriterRecord& record) {
+  if (record.has_begin_typed_writers()) {
+    begin_typed_writers();
+    return {};
+  }
+  if (Status status = sessions_.check_session(record.client_id()); !status) return status;
+  if (record.has_peer_address()) {
+    writer_sessions_.set_peer_address(record.client_id(), record.peer_address());
+    claims_.update_peer_address(get_writer(record.client_id()));
+  } else if (const Volume* volume = catalog_.find_by_id(record.replace_boot_volume_id())) {
+    claims_.replace_boot(*volume, get_writer(record.client_id()));
+  }
+  return {};
 }
 
 Status AccessControl::apply_command(const proto::AccessCommand& command, ClientId client_id,
@@ -259,13 +298,42 @@ void AccessControl::end_session(ClientId client_id, bool keeps_claims) {
   writer_sessions_.remove_session(client_id);
 }
 
-void AccessControl::replace_session(ClientId client_id, ClientId successor_id) {
-  // A program that restarts on another machine takes its claims along.
-  end_session(client_id, get_writer_name(client_id) == get_writer_name(successor_id));
+void AccessControl::fence_earlier_sessions(ClientId client_id) {
+  const WriterIdentity successor = get_writer_identity(client_id);
+  // The instance name of a gateway differs between releases.
+  const auto is_same_gateway = [&](ClientId earlier_id) {
+    const WriterSessions::Session& earlier = writer_sessions_.get_session(earlier_id);
+    const std::string& instance_name = sessions_.get_instance_name(earlier_id);
+    return has_typed_writers() && successor.is_gateway() && !instance_name.empty() &&
+           earlier.identity.socket_path == successor.socket_path &&
+           get_instance_suffix(instance_name) ==
+               get_instance_suffix(sessions_.get_instance_name(client_id)) &&
+           compare_writers(earlier.identity, earlier.peer_address, successor,
+                           get_writer(client_id).peer_address) == WriterMatch::kSameBoot;
+  };
+  for (const ClientId fenced_id : sessions_.fence_earlier_sessions(client_id, is_same_gateway)) {
+    // A program that restarts on another machine takes its claims along. An initiator does not.
+    const bool is_stock =
+        has_typed_writers() && sessions_.get_instance_name(fenced_id) == kStockInstanceName;
+    end_session(fenced_id, is_stock || get_writer_identity(fenced_id) == successor);
+  }
+}
+
+void AccessControl::begin_typed_writers() {
+  claims_.set_typed_writers(true);
+  for (const auto& [client_id, session] : writer_sessions_.get_sessions()) {
+    if (!session.identity.is_anonymous()) continue;
+    // The origin of a registered host's session is not stored, but its instance name is.
+    proto::OpenSession request;
+    request.set_instance_name(sessions_.get_instance_name(client_id));
+    writer_sessions_.set_identity(client_id,
+                                  derive_session_identity(session.identity.host_name, request));
+  }
+  claims_.identify_writers(std::bind_front(&AccessControl::get_writer_identity, this));
 }
 
 void AccessControl::upgrade_writers() {
-  claims_.rename_administrator_writers(std::bind_front(&AccessControl::get_writer_name, this));
+  claims_.identify_writers(std::bind_front(&AccessControl::get_writer_identity, this));
   // Release 0.1.0 recorded no writers of a shared volume, but a gateway's session names its volume.
   proto::PoolMetadata metadata;
   sessions_.save(metadata);
@@ -302,8 +370,8 @@ void AccessControl::require_remap() {
 
 void AccessControl::detach_administrator_writers() {
   for (const auto& [volume_name, volume] : catalog_.get_volumes()) {
-    for (const std::string& name : claims_.list_writers(volume.id())) {
-      if (get_writer_host(name) == kAdministratorHostName) claims_.remove_writer(volume.id(), name);
+    for (const WriterIdentity& writer : claims_.list_writers(volume.id())) {
+      if (writer.is_administrator()) claims_.remove_writer(volume.id(), writer);
     }
   }
 }
@@ -342,16 +410,16 @@ WriterSession AccessControl::get_writer(ClientId client_id) const {
 }
 
 WriterSession AccessControl::get_writer(ClientId client_id, const SessionOwner& owner) const {
-  WriterSession writer{.name = get_host_name(owner.credential_id),
-                       .client_id = client_id,
-                       .first_client_id = owner.first_client_id};
-  if (owner.credential_id == kAdministratorCredentialId && catalog_.has_lifetime() &&
-      !is_mutation_enabled("writer-origin")) {
-    const proto::AccessState::HostSession& session = writer_sessions_.get_session(client_id);
-    if (!session.writer_name().empty()) writer.name = session.writer_name();
-    writer.peer_address = session.peer_address();
-  }
-  return writer;
+  const WriterSessions::Session& session = writer_sessions_.get_session(client_id);
+  return {get_session_identity(session), client_id, owner.first_client_id,
+          catalog_.has_lifetime() ? std::string_view(session.peer_address) : ""};
+}
+
+const WriterIdentity& AccessControl::get_session_identity(
+    const WriterSessions::Session& session) const {
+  static const WriterIdentity administrator{.host_name = std::string(kAdministratorHostName)};
+  const bool has_origins = catalog_.has_lifetime() && !is_mutation_enabled("writer-origin");
+  return !has_origins && session.identity.is_administrator() ? administrator : session.identity;
 }
 
 const MappingOptions* AccessControl::find_mapping(CredentialId credential_id,
@@ -391,10 +459,15 @@ Status AccessControl::attach_volume(const proto::AccessCommand::AttachVolume& co
       check_volume_identity((*volume)->name(), command.expected_identity(), get_identity(**volume));
   if (status) status = claims_.attach_writer(**volume, get_writer(client_id, owner), command);
   if (!status) return status;
-  // The name selects them, because a session that follows an expiry or a move has not attached.
+  // The identity selects them, because a session that follows an expiry or a move has not attached.
   writer_sessions_.suspend_writes([&](ClientId other_id) {
-    return other_id != client_id &&
-           claims_.has_writer(command.volume_id(), get_writer_name(other_id));
+    const WriterIdentity& other = get_writer_identity(other_id);
+    const std::string& instance_name = sessions_.get_instance_name(other_id);
+    const bool serves_other_volume = has_typed_writers() && other.is_gateway() &&
+                                     !instance_name.empty() &&
+                                     get_instance_suffix(instance_name) != (*volume)->name();
+    return other_id != client_id && !serves_other_volume &&
+           claims_.has_writer(command.volume_id(), other);
   });
   return {};
 }
@@ -458,7 +531,16 @@ void AccessControl::unmap_volume(VolumeId volume_id, const std::string& host_nam
   // Without a fence, the next mapping would admit the writes that the host has abandoned.
   const proto::HostRecord* host = hosts_.find_by_name(host_name);
   if (host != nullptr && check_mapping(host->credential_id(), volume_id, /*is_write=*/true)) {
-    claims_.fence_clients(volume_id, host_name);
+    // An initiator reconnects by itself as a new client, and sends the writes that it has queued.
+    const auto is_of_host = [&](const WriterIdentity& writer) {
+      return writer.host_name == host_name && (writer.is_stock() || writer.is_anonymous());
+    };
+    if (has_typed_writers() && can_be_stock_host(*host) &&
+        (may_reconnect_(host_name) ||
+         absl::c_any_of(claims_.list_writers(volume_id), is_of_host))) {
+      claims_.fence_scope(volume_id, make_stock_identity(host_name, ""));
+    }
+    claims_.fence_clients(volume_id, {.host_name = host_name});
   }
   remove_mapping(volume_id, host_name);
 }

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
+
 #include "pool/access/host_table.h"
 #include "pool/access/writer_claims.h"
 #include "pool/access/writer_sessions.h"
@@ -20,12 +22,15 @@ struct MappingOptions {
 // Which host may read and write which volume. It changes only through journal records.
 class AccessControl {
  public:
-  AccessControl(const VolumeCatalog& catalog, HostSessionTable& sessions)
-      : catalog_(catalog), sessions_(sessions) {}
+  // may_reconnect tells whether a stock host has connected, and has not shut down in order since.
+  AccessControl(
+      const VolumeCatalog& catalog, HostSessionTable& sessions,
+      std::function<bool(const std::string& /*host_name*/)> may_reconnect =
+          [](const std::string& /*host_name*/) { return true; })
+      : catalog_(catalog), sessions_(sessions), may_reconnect_(std::move(may_reconnect)) {}
 
-  Status load(const proto::AccessState& state);
-  // Completes load() for a checkpoint of release 0.1.0, whose AccessState has no sessions.
-  void load_legacy_sessions(const proto::PoolMetadata& metadata);
+  // Requires that the catalog has been loaded.
+  Status load(const proto::PoolMetadata& metadata);
   void save(proto::AccessState& state) const;
 
   [[nodiscard]] const HostTable& get_hosts() const { return hosts_; }
@@ -34,10 +39,19 @@ class AccessControl {
   [[nodiscard]] bool has_mapping(VolumeId volume_id, const std::string& host_name) const;
   // Returns an empty name for an unknown or revoked credential.
   [[nodiscard]] std::string_view get_host_name(CredentialId credential_id) const;
-  // See protocol/writer_name.h. Requires an open session.
-  [[nodiscard]] std::string_view get_writer_name(ClientId client_id) const {
-    return get_writer(client_id).name;
+  [[nodiscard]] bool has_typed_writers() const {
+    return claims_.get_rules() == ClaimRules::kTypedWriters;
   }
+  [[nodiscard]] const WriterSessions& get_writer_sessions() const { return writer_sessions_; }
+  // Requires that the session exists.
+  [[nodiscard]] WriterSession get_writer(ClientId client_id) const;
+  // Empty for a session that has ended.
+  [[nodiscard]] const WriterIdentity& get_writer_identity(ClientId client_id) const {
+    return get_session_identity(writer_sessions_.get_session(client_id));
+  }
+  // What a registered host may know of describe_volume().
+  [[nodiscard]] proto::VolumeAccess describe_own_writers(VolumeId volume_id,
+                                                         CredentialId credential_id) const;
   // Omits the sessions of the writers.
   [[nodiscard]] proto::VolumeAccess describe_volume(VolumeId volume_id) const;
   // Applies the selector of VolumeCatalog::select_volumes() to the volumes of a registered host.
@@ -69,14 +83,16 @@ class AccessControl {
 
   Status apply_command(const proto::AccessCommand& command, ClientId client_id,
                        uint64_t sequence_number);
+  Status apply_record(const proto::WriterRecord& record);
   // Takes the writer claim, if it is free.
   void record_write(ClientId client_id, VolumeId volume_id);
   void begin_session(ClientId client_id, const proto::OpenSession& request) {
-    writer_sessions_.add_session(client_id, request);
+    writer_sessions_.add_session(client_id, get_host_name(request.credential_id()),
+                                 claims_.get_rules(), request);
   }
   void end_session(ClientId client_id, bool keeps_claims);
-  // Ends a session that a newer one with its instance name has fenced.
-  void replace_session(ClientId client_id, ClientId successor_id);
+  // See proto::Command::FenceEarlierSessions.
+  void fence_earlier_sessions(ClientId client_id);
   // Call when the catalog has begun its first lifetime.
   void upgrade_writers();
   // Call after a data loss. Their clients fail from then on, and must not exclude new attachments.
@@ -94,8 +110,9 @@ class AccessControl {
   void remove_volume(VolumeId volume_id);
 
  private:
-  [[nodiscard]] WriterSession get_writer(ClientId client_id) const;
   [[nodiscard]] WriterSession get_writer(ClientId client_id, const SessionOwner& owner) const;
+  [[nodiscard]] const WriterIdentity& get_session_identity(
+      const WriterSessions::Session& session) const;
   [[nodiscard]] proto::VolumeAccess describe_volume(VolumeId volume_id,
                                                     bool includes_client_ids) const;
   // Returns null unless the volume is mapped to the registered host.
@@ -104,6 +121,7 @@ class AccessControl {
   // Fails if the host could not use the mapping while the volume is shared.
   [[nodiscard]] Status check_sharing(const Volume& volume, const proto::HostRecord& host,
                                      const MappingOptions& options) const;
+  void begin_typed_writers();
   void load_volume(VolumeId volume_id, const proto::VolumeAccess& access);
   Status attach_volume(const proto::AccessCommand::AttachVolume& command, ClientId client_id);
   Status put_host(const proto::HostRecord& host);
@@ -116,6 +134,7 @@ class AccessControl {
 
   const VolumeCatalog& catalog_;
   HostSessionTable& sessions_;
+  std::function<bool(const std::string&)> may_reconnect_;
   HostTable hosts_;
   WriterClaims claims_{catalog_, sessions_};
   WriterSessions writer_sessions_;

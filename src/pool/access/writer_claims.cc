@@ -1,50 +1,30 @@
 #include "pool/access/writer_claims.h"
 
 #include "base/test_hooks.h"
+#include "protocol/writer_name.h"
 
 namespace pairstore {
 
+ClaimRules WriterClaims::get_rules() const {
+  if (has_typed_writers_) return ClaimRules::kTypedWriters;
+  return catalog_.has_lifetime() ? ClaimRules::kNamedWriters : ClaimRules::kFirstRelease;
+}
+
 void WriterClaims::load_volume(VolumeId volume_id, const proto::VolumeAccess& access) {
-  Claim& claim = claims_[volume_id];
-  claim = {.is_shared = access.is_shared(),
-           .is_held = !access.writer_host_name().empty(),
-           .last_writer_name = access.last_writer_name(),
-           .writer_change_count = access.writer_change_count()};
-  for (const auto& fence : access.fences()) claim.fences[fence.host_name()] = fence;
-  const auto load_writer = [&](const std::string& name, const auto& client_ids) {
-    claim.writers[name].client_ids.insert(client_ids.begin(), client_ids.end());
-    for (const ClientId client_id : client_ids) volumes_by_client_.emplace(client_id, volume_id);
-  };
-  for (const auto& writer : access.writers()) {
-    load_writer(writer.name(), writer.client_ids());
-    claim.writers[writer.name()].peer_address = writer.peer_address();
-  }
-  if (claim.is_held && claim.writers.empty()) {
-    load_writer(access.writer_host_name(), access.writer_client_ids());
+  VolumeClaim& claim = claims_[volume_id];
+  claim.load(access);
+  for (const auto& [identity, writer] : claim.writers) {
+    for (const ClientId id : writer.client_ids) volumes_by_client_.emplace(id, volume_id);
   }
 }
 
 void WriterClaims::save_volume(VolumeId volume_id, bool includes_client_ids,
                                proto::VolumeAccess& access) const {
-  const Claim& claim = get_claim(volume_id);
-  access.set_is_shared(claim.is_shared);
-  if (claim.is_held) {
-    access.set_writer_host_name(std::string(get_writer_host(claim.writers.begin()->first)));
-  }
-  for (const auto& [name, writer] : claim.writers) {
-    proto::VolumeAccess::Writer& entry = *access.add_writers();
-    entry.set_name(name);
-    if (!includes_client_ids) continue;
-    entry.mutable_client_ids()->Add(writer.client_ids.begin(), writer.client_ids.end());
-    entry.set_peer_address(writer.peer_address);
-  }
-  for (const auto& [name, fence] : claim.fences) *access.add_fences() = fence;
-  access.set_last_writer_name(claim.last_writer_name);
-  access.set_writer_change_count(claim.writer_change_count);
+  get_claim(volume_id).save(get_rules(), includes_client_ids, access);
 }
 
 void WriterClaims::remove_volume(VolumeId volume_id) {
-  for (const std::string& name : list_writers(volume_id)) remove_writer(volume_id, name);
+  for (const WriterIdentity& writer : list_writers(volume_id)) remove_writer(volume_id, writer);
   claims_.erase(volume_id);
 }
 
@@ -53,24 +33,35 @@ void WriterClaims::remove_all_volumes() {
   volumes_by_client_.clear();
 }
 
-void WriterClaims::rename_administrator_writers(
-    absl::FunctionRef<std::string_view(ClientId)> get_writer_name) {
+void WriterClaims::identify_writers(absl::FunctionRef<WriterIdentity(ClientId)> get_identity) {
+  const WriterIdentity administrator{.host_name = std::string(kAdministratorHostName)};
   for (auto& [volume_id, claim] : claims_) {
-    claim.lift_fence(kAdministratorHostName);
-    const auto entry = claim.writers.find(kAdministratorHostName);
-    if (entry == claim.writers.end() || entry->second.client_ids.empty()) continue;
-    const auto writer = claim.writers.extract(entry);
-    for (const ClientId client_id : writer.mapped().client_ids) {
-      claim.writers[std::string(get_writer_name(client_id))].client_ids.insert(client_id);
+    claim.lift_fences(administrator);
+    for (const WriterIdentity& identity : list_writers(volume_id)) {
+      // The administrator's writers were identified in the first lifetime.
+      if (identity.is_administrator() == has_typed_writers_ || !identity.is_anonymous() ||
+          claim.writers[identity].client_ids.empty()) {
+        continue;
+      }
+      const auto node = claim.writers.extract(identity);
+      for (const ClientId client_id : node.mapped().client_ids) {
+        claim.writers[get_identity(client_id)].client_ids.insert(client_id);
+      }
+      if (!has_typed_writers_) claim.last_writer = claim.writers.rbegin()->first.get_boot_scope();
     }
-    claim.last_writer_name = get_writer_machine(claim.writers.rbegin()->first);
   }
 }
 
-std::vector<std::string> WriterClaims::list_writers(VolumeId volume_id) const {
-  std::vector<std::string> names;
-  for (const auto& [name, writer] : get_claim(volume_id).writers) names.push_back(name);
-  return names;
+const VolumeClaim& WriterClaims::get_claim(VolumeId volume_id) const {
+  static const VolumeClaim free_claim;
+  const auto entry = claims_.find(volume_id);
+  return entry == claims_.end() ? free_claim : entry->second;
+}
+
+std::vector<WriterIdentity> WriterClaims::list_writers(VolumeId volume_id) const {
+  std::vector<WriterIdentity> writers;
+  for (const auto& [identity, writer] : get_claim(volume_id).writers) writers.push_back(identity);
+  return writers;
 }
 
 std::vector<VolumeId> WriterClaims::list_session_volumes(ClientId client_id) const {
@@ -83,17 +74,19 @@ std::vector<VolumeId> WriterClaims::list_session_volumes(ClientId client_id) con
 }
 
 bool WriterClaims::is_new_writer(VolumeId volume_id, ClientId client_id) const {
-  const Claim& claim = get_claim(volume_id);
+  const VolumeClaim& claim = get_claim(volume_id);
   return (!claim.is_shared && !claim.is_held) ||
          !volumes_by_client_.contains({client_id, volume_id});
 }
 
 Status WriterClaims::check_write(const Volume& volume, const WriterSession& writer) const {
-  const Claim& claim = get_claim(volume.id());
+  const VolumeClaim& claim = get_claim(volume.id());
   Status status = claim.check_fences(volume, writer, /*lifts_fence=*/false);
   if (!status || volumes_by_client_.contains({writer.client_id, volume.id()})) return status;
-  status = claim.check_holder(volume, writer);
-  return status ? claim.check_writer_count(volume, writer.name) : status;
+  // Only a move writes a hidden volume, and any manager may continue that move.
+  if (volume.name().empty() && writer.identity.is_administrator()) return {};
+  status = claim.check_holder(get_rules(), volume, writer);
+  return status ? claim.check_writer_count(volume, writer.identity) : status;
 }
 
 Status WriterClaims::check_exclusive(const Volume& volume) const {
@@ -104,20 +97,44 @@ Status WriterClaims::check_exclusive(const Volume& volume) const {
                     volume.name());
 }
 
-void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
-  Claim& claim = claims_[volume_id];
-  if (claim.is_shared && !catalog_.has_lifetime()) return;
-  const std::string anonymous_name(kAdministratorHostName);
-  if (claim.is_inherited_by(anonymous_name, writer.name)) remove_writer(volume_id, anonymous_name);
-  if (!claim.is_shared && !claim.is_held) {
-    // Other writers remain from the time when the volume was shared.
-    for (const std::string& name : list_writers(volume_id)) {
-      if (name != writer.name && !claim.can_share_with(name, writer))
-        fence_writer(volume_id, name, writer.first_client_id);
+std::vector<WriterIdentity> WriterClaims::list_other_boots(const Volume& volume,
+                                                           const WriterSession& writer) const {
+  const VolumeClaim& claim = get_claim(volume.id());
+  std::vector<WriterIdentity> boots;
+  if (!claim.check_fences(volume, writer, /*lifts_fence=*/false) ||
+      (!claim.is_shared && claim.find_other_holder(get_rules(), writer) == nullptr)) {
+    return boots;
+  }
+  for (const auto& holder : claim.writers) {
+    const WriterMatch match = VolumeClaim::match_holder(get_rules(), holder, writer);
+    if (match == WriterMatch::kOtherMachine && !claim.is_shared) return {};
+    // The writers of a shared volume need not be one machine, so only its ID suggests a reboot.
+    if (match == WriterMatch::kOtherBoot &&
+        (!claim.is_shared || holder.first.has_same_machine(writer.identity))) {
+      boots.push_back(holder.first);
     }
   }
-  claim.insert_writer(writer.name);
-  Writer& entry = claim.writers.find(writer.name)->second;
+  return boots;
+}
+
+void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
+  const ClaimRules rules = get_rules();
+  VolumeClaim& claim = claims_[volume_id];
+  if (claim.is_shared && rules == ClaimRules::kFirstRelease) return;
+  std::erase_if(claim.writers, [&](const auto& holder) {
+    return VolumeClaim::is_inherited_by(rules, holder, writer);
+  });
+  if (claim.writers.empty()) claim.is_held = false;
+  if (!claim.is_shared && !claim.is_held) {
+    // Other writers remain from the time when the volume was shared.
+    for (const auto& holder : VolumeClaim::WriterMap(claim.writers)) {
+      if (holder.first != writer.identity &&
+          VolumeClaim::match_holder(rules, holder, writer) != WriterMatch::kSameBoot) {
+        fence_holder(volume_id, holder.first, &writer, /*includes_machine=*/false);
+      }
+    }
+  }
+  VolumeClaim::Writer& entry = claim.insert_writer(rules, writer.identity);
   entry.client_ids.insert(writer.client_id);
   if (!writer.peer_address.empty()) entry.peer_address = writer.peer_address;
   volumes_by_client_.emplace(writer.client_id, volume_id);
@@ -125,19 +142,25 @@ void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
 
 Status WriterClaims::attach_writer(const Volume& volume, const WriterSession& writer,
                                    const proto::AccessCommand::AttachVolume& command) {
-  Claim& claim = claims_[volume.id()];
-  const bool lifts_fence =
-      command.is_forced() || !catalog_.has_lifetime() || is_mutation_enabled("host-fence");
+  const ClaimRules rules = get_rules();
+  VolumeClaim& claim = claims_[volume.id()];
+  const bool lifts_fence = command.is_forced() || rules == ClaimRules::kFirstRelease ||
+                           is_mutation_enabled("host-fence");
   Status status = claim.check_fences(volume, writer, lifts_fence);
-  if (status) status = claim.check_writer_count(volume, writer.name);
+  if (status) status = claim.check_writer_count(volume, writer.identity);
   if (status && command.is_forced()) status = check_exclusive(volume);
   if (!status) return status;
-  if (command.is_resumption() && !claim.writers.contains(writer.name) &&
-      !claim.is_inherited_by(kAdministratorHostName, writer.name)) {
+  const auto is_resumed = [&](const auto& holder) {
+    return holder.first == writer.identity || VolumeClaim::is_inherited_by(rules, holder, writer) ||
+           (has_typed_writers_ && holder.first.contains(writer.identity) &&
+            VolumeClaim::match_holder(rules, holder, writer) == WriterMatch::kSameBoot &&
+            holder.first.socket_path == writer.identity.socket_path);
+  };
+  if (command.is_resumption() && std::ranges::none_of(claim.writers, is_resumed)) {
     return make_error(ErrorCode::kReservationConflict,
                       "'{}' is no longer a writer of volume '{}', which may have been replaced; "
                       "discard the cached data and attach it again",
-                      writer.name, volume.name());
+                      format_writer_name(writer.identity), volume.name());
   }
   if (command.is_forced()) {
     take_claim_by_force(volume.id(), writer);
@@ -146,43 +169,88 @@ Status WriterClaims::attach_writer(const Volume& volume, const WriterSession& wr
       replace_gateway(volume.id(), name, writer);
     }
   }
-  if (status = claim.check_holder(volume, writer); !status) {
+  if (status = claim.check_holder(rules, volume, writer); !status) {
     // A gateway of release 0.1.0 states its origin only in its next session, which is checked.
-    const bool may_be_holder = get_writer_host(claim.writers.begin()->first) == writer.name;
+    const bool may_be_holder = writer.identity.is_anonymous() &&
+                               claim.writers.begin()->first.host_name == writer.identity.host_name;
     return may_be_holder ? Status() : status;
   }
-  claim.lift_fence(writer.name);
-  claim.lift_fence(get_writer_machine(writer.name));
-  if (claim.fences.size() > kMaxUnmergedFenceCount) claim.merge_lifted_fences(writer);
+  claim.lift_fences(writer.identity);
+  if (claim.fences.size() > kMaxUnmergedFenceCount) {
+    claim.merge_lifted_fences(std::string(kAdministratorHostName), writer);
+    if (has_typed_writers_) claim.merge_lifted_fences(writer.identity.host_name, writer);
+  }
   add_writer(volume.id(), writer);
   return {};
 }
 
-void WriterClaims::assign_claim(VolumeId volume_id, const std::string& host_name) {
-  for (const std::string& name : list_writers(volume_id)) {
-    if (name != host_name) fence_writer(volume_id, name);
+void WriterClaims::replace_boot(const Volume& volume, const WriterSession& writer) {
+  const std::vector<WriterIdentity> holders = list_other_boots(volume, writer);
+  if (holders.empty()) return;
+  record_probe("access.boot_replaced");
+  for (const WriterIdentity& holder : holders) {
+    fence_holder(volume.id(), holder, &writer, /*includes_machine=*/true);
   }
-  if (host_name.empty()) return;
-  claims_[volume_id].insert_writer(host_name);
-  claims_[volume_id].lift_fence(host_name);
+  add_writer(volume.id(), writer);
 }
 
-void WriterClaims::fence_clients(VolumeId volume_id, const std::string& writer_name,
+void WriterClaims::assign_claim(VolumeId volume_id, const std::string& host_name) {
+  for (const WriterIdentity& holder : list_writers(volume_id)) {
+    if (holder.host_name == host_name) continue;
+    fence_holder(volume_id, holder, /*successor=*/nullptr, /*includes_machine=*/false);
+  }
+  if (host_name.empty()) return;
+  VolumeClaim& claim = claims_[volume_id];
+  const WriterIdentity host{.host_name = host_name};
+  const WriterIdentity holder = claim.writers.empty() ? host : claim.writers.begin()->first;
+  // If the volume was shared, several machines of the host can remain, and none is preferred.
+  const auto is_other_boot = [&](const auto& other) {
+    return other.first != holder &&
+           VolumeClaim::match_holder(get_rules(), other, {holder}) != WriterMatch::kSameBoot;
+  };
+  if (!claim.is_held && std::ranges::any_of(claim.writers, is_other_boot)) {
+    fence_clients(volume_id, host);
+  }
+  claim.insert_writer(get_rules(), claim.writers.empty() ? host : holder);
+  claim.lift_fences(make_stock_identity(host_name, ""));
+}
+
+void WriterClaims::fence_clients(VolumeId volume_id, const WriterIdentity& scope,
                                  ClientId exempt_client_id) {
-  const auto [entry, is_new] = claims_[volume_id].fences.try_emplace(writer_name);
+  const auto [entry, is_new] = claims_[volume_id].fences.try_emplace(scope);
   proto::VolumeAccess::Fence& fence = entry->second;
-  fence.set_host_name(writer_name);
   fence.set_last_client_id(sessions_.get_last_client_id());
   fence.set_exempt_client_id(exempt_client_id);
   if (is_new) fence.set_is_lifted(true);
-  remove_writer(volume_id, writer_name);
+  for (const WriterIdentity& writer : list_writers(volume_id)) {
+    if (has_typed_writers_ ? scope.contains(writer) : scope == writer) {
+      remove_writer(volume_id, writer);
+    }
+  }
 }
 
-Status WriterClaims::lift_fences(const Volume& volume, std::string_view writer_name) {
+void WriterClaims::fence_scope(VolumeId volume_id, const WriterIdentity& scope,
+                               ClientId exempt_client_id) {
+  record_probe("access.host_fenced");
+  fence_clients(volume_id, scope, exempt_client_id);
+  // Without an origin, the administrator's later clients can be on any machine.
+  claims_[volume_id].fences[scope].set_is_lifted(scope.is_administrator() && scope.is_anonymous());
+}
+
+void WriterClaims::remove_writer(VolumeId volume_id, const WriterIdentity& identity) {
+  VolumeClaim& claim = claims_.find(volume_id)->second;
+  const auto writer = claim.writers.extract(identity);
+  if (writer.empty()) return;
+  for (const ClientId client_id : writer.mapped().client_ids)
+    volumes_by_client_.erase({client_id, volume_id});
+  if (claim.writers.empty()) claim.is_held = false;
+}
+
+Status WriterClaims::lift_fences(const Volume& volume, std::string_view name) {
   bool has_fence = false;
-  for (auto& [name, fence] : claims_[volume.id()].fences) {
-    if (name != writer_name && get_writer_machine(name) != writer_name &&
-        get_writer_host(name) != writer_name) {
+  for (auto& [scope, fence] : claims_[volume.id()].fences) {
+    if (name != format_scope_name(scope) && name != format_scope_name(scope.get_machine_scope()) &&
+        name != scope.host_name) {
       continue;
     }
     fence.set_is_lifted(true);
@@ -192,202 +260,107 @@ Status WriterClaims::lift_fences(const Volume& volume, std::string_view writer_n
   return make_error(ErrorCode::kFailedPrecondition,
                     "'{0}' is not fenced from volume '{1}'; 'pairstore volume show {1}' lists the "
                     "fences",
-                    writer_name, volume.name());
+                    name, volume.name());
 }
 
 void WriterClaims::remove_host(const std::string& host_name) {
   for (auto& [volume_id, claim] : claims_) {
-    claim.fences.erase(host_name);
-    remove_writer(volume_id, host_name);
+    std::erase_if(claim.fences,
+                  [&](const auto& entry) { return entry.first.host_name == host_name; });
+    for (const WriterIdentity& writer : list_writers(volume_id)) {
+      if (writer.host_name == host_name) remove_writer(volume_id, writer);
+    }
   }
 }
 
 void WriterClaims::remove_session(ClientId client_id, bool keeps_claims) {
   for (const VolumeId volume_id : list_session_volumes(client_id)) {
     volumes_by_client_.erase({client_id, volume_id});
-    for (auto& [name, writer] : claims_[volume_id].writers) {
+    for (auto& [identity, writer] : claims_[volume_id].writers) {
       if (writer.client_ids.erase(client_id) == 0) continue;
-      if (writer.client_ids.empty() && !keeps_claims) remove_writer(volume_id, std::string(name));
+      if (writer.client_ids.empty() && !keeps_claims) {
+        remove_writer(volume_id, WriterIdentity(identity));
+      }
       break;
     }
   }
 }
 
-void WriterClaims::set_shared(VolumeId volume_id, bool is_shared) {
-  if (is_shared && !catalog_.has_lifetime()) {
-    for (const std::string& name : list_writers(volume_id)) remove_writer(volume_id, name);
+void WriterClaims::update_peer_address(const WriterSession& writer) {
+  for (const VolumeId volume_id : list_session_volumes(writer.client_id)) {
+    for (auto& [identity, entry] : claims_[volume_id].writers) {
+      if (entry.client_ids.contains(writer.client_id)) entry.peer_address = writer.peer_address;
+    }
   }
-  Claim& claim = claims_[volume_id];
+}
+
+void WriterClaims::set_shared(VolumeId volume_id, bool is_shared) {
+  if (is_shared && get_rules() == ClaimRules::kFirstRelease) {
+    for (const WriterIdentity& writer : list_writers(volume_id)) remove_writer(volume_id, writer);
+  }
+  VolumeClaim& claim = claims_[volume_id];
   claim.is_shared = is_shared;
   if (is_shared) claim.is_held = false;
 }
 
-const WriterClaims::Claim& WriterClaims::get_claim(VolumeId volume_id) const {
-  static const Claim free_claim;
-  const auto entry = claims_.find(volume_id);
-  return entry == claims_.end() ? free_claim : entry->second;
-}
-
-void WriterClaims::fence_writer(VolumeId volume_id, const std::string& writer_name,
-                                ClientId exempt_client_id) {
-  record_probe("access.host_fenced");
-  fence_clients(volume_id, writer_name, exempt_client_id);
-  // Without an origin, the administrator's later clients can be on any machine.
-  claims_[volume_id].fences[writer_name].set_is_lifted(writer_name == kAdministratorHostName);
+// The scope is the widest that spares the successor. The administrator's machines are unrelated, so
+// its scope is at most a machine.
+void WriterClaims::fence_holder(VolumeId volume_id, const WriterIdentity& holder,
+                                const WriterSession* successor, bool includes_machine) {
+  const ClientId exempt_id = successor == nullptr ? 0 : successor->first_client_id;
+  const bool is_own_host =
+      successor != nullptr && successor->identity.host_name == holder.host_name;
+  if (!is_own_host && !holder.is_administrator()) {
+    fence_scope(volume_id, {.host_name = holder.host_name}, exempt_id);
+  } else if (!is_own_host ||
+             (!holder.is_anonymous() && !holder.has_same_machine(successor->identity))) {
+    fence_scope(volume_id,
+                includes_machine ? holder.get_machine_scope() : holder.get_gateway_scope(),
+                exempt_id);
+  } else if (holder.boot_id != 0 && successor->identity.boot_id != 0) {
+    fence_scope(volume_id, holder.get_boot_scope(), exempt_id);
+    claims_[volume_id].merge_boot_fences(holder);
+  } else {
+    // No scope tells the holder's later clients from those of the successor.
+    fence_clients(volume_id, holder, exempt_id);
+  }
+  remove_writer(volume_id, holder);
 }
 
 void WriterClaims::take_claim_by_force(VolumeId volume_id, const WriterSession& writer) {
-  for (const std::string& name : list_writers(volume_id)) {
-    const std::string machine_name(get_writer_machine(name));
-    // The writer without an origin can be any gateway of release 0.1.0 on its machine.
-    if (name == writer.name || name == get_writer_machine(writer.name) ||
-        (writer.name == kAdministratorHostName &&
-         claims_[volume_id].can_share_with(name, writer))) {
-      fence_clients(volume_id, name, writer.first_client_id);
-    } else if (have_same_machine(name, writer.name)) {
-      fence_writer(volume_id, name, writer.first_client_id);
-      ++claims_[volume_id].writer_change_count;
+  VolumeClaim& claim = claims_[volume_id];
+  for (const auto& entry : VolumeClaim::WriterMap(claim.writers)) {
+    const WriterIdentity& holder = entry.first;
+    if (VolumeClaim::match_holder(get_rules(), entry, writer) != WriterMatch::kSameBoot) {
+      fence_holder(volume_id, holder, &writer, /*includes_machine=*/true);
+    } else if (holder.is_gateway() && !writer.identity.is_anonymous() &&
+               holder.socket_path != writer.identity.socket_path) {
+      fence_scope(volume_id, holder.get_gateway_scope(), writer.first_client_id);
+      ++claim.writer_change_count;
     } else {
-      fence_writer(volume_id, machine_name, writer.first_client_id);
-      remove_writer(volume_id, name);
+      // A writer without an origin can be any gateway of release 0.1.0 on its machine.
+      fence_clients(volume_id, holder, writer.first_client_id);
     }
   }
 }
 
 void WriterClaims::replace_gateway(VolumeId volume_id, const std::string& gateway_name,
                                    const WriterSession& successor) {
-  Claim& claim = claims_[volume_id];
-  const auto gateway = claim.writers.find(gateway_name);
-  if (gateway == claim.writers.end() || gateway_name == successor.name ||
-      !have_same_machine(gateway_name, successor.name)) {
-    return;
-  }
+  VolumeClaim& claim = claims_[volume_id];
+  const auto gateway = std::ranges::find_if(claim.writers, [&](const auto& holder) {
+    return format_writer_name(holder.first) == gateway_name && holder.first != successor.identity &&
+           holder.first.has_same_machine(successor.identity) &&
+           VolumeClaim::match_holder(get_rules(), holder, successor) == WriterMatch::kSameBoot;
+  });
+  if (gateway == claim.writers.end()) return;
   // A gateway that was starting has no socket yet, and opens its session once it has one.
   const auto& client_ids = gateway->second.client_ids;
   if (client_ids.upper_bound(successor.client_id) != client_ids.end()) return;
+  const WriterIdentity scope = gateway->first;
   const ClientId last_client_id =
-      claim.fences.contains(gateway_name) ? claim.fences[gateway_name].last_client_id() : 0;
-  fence_clients(volume_id, gateway_name);
-  claim.fences[gateway_name].set_last_client_id(std::max(last_client_id, successor.client_id));
-}
-
-void WriterClaims::remove_writer(VolumeId volume_id, const std::string& writer_name) {
-  Claim& claim = claims_.find(volume_id)->second;
-  const auto writer = claim.writers.extract(writer_name);
-  if (writer.empty()) return;
-  for (const ClientId client_id : writer.mapped().client_ids)
-    volumes_by_client_.erase({client_id, volume_id});
-  if (claim.writers.empty()) claim.is_held = false;
-}
-
-bool WriterClaims::Claim::can_share_with(std::string_view holder_name,
-                                         const WriterSession& writer) const {
-  if (holder_name != kAdministratorHostName && writer.name != kAdministratorHostName) {
-    return have_same_machine(holder_name, writer.name);
-  }
-  if (get_writer_host(holder_name) != get_writer_host(writer.name)) return false;
-  const Writer& holder = writers.find(holder_name)->second;
-  if (holder_name == kAdministratorHostName && holder.client_ids.empty()) return true;
-  return holder.peer_address.empty() || writer.peer_address.empty() ||
-         holder.peer_address == writer.peer_address;
-}
-
-std::string_view WriterClaims::Claim::find_other_holder(const WriterSession& writer) const {
-  if (!is_held || (writer.name != kAdministratorHostName && writers.contains(writer.name))) {
-    return {};
-  }
-  for (const auto& [name, holder] : writers) {
-    if (!can_share_with(name, writer)) return name;
-  }
-  return {};
-}
-
-bool WriterClaims::Claim::is_inherited_by(std::string_view holder_name,
-                                          std::string_view writer_name) const {
-  const auto holder = writers.find(holder_name);
-  return holder != writers.end() && holder->second.client_ids.empty() &&
-         holder_name != writer_name && holder_name == get_writer_host(writer_name);
-}
-
-Status WriterClaims::Claim::check_fences(const Volume& volume, const WriterSession& writer,
-                                         bool lifts_fence) const {
-  if (fences.empty()) return {};
-  for (const std::string_view name :
-       {writer.name, get_writer_machine(writer.name), get_writer_host(writer.name)}) {
-    const auto entry = fences.find(name);
-    if (entry == fences.end()) continue;
-    const proto::VolumeAccess::Fence& fence = entry->second;
-    const bool blocks_writer = !fence.is_lifted() && !lifts_fence && name != kAdministratorHostName;
-    if (!blocks_writer && !is_fenced_client(fence, writer)) continue;
-    record_probe("access.fenced_request");
-    const std::string step =
-        blocks_writer ? fmt::format(", run 'pairstore volume unfence {} {}'", volume.name(), name)
-                      : "";
-    return make_error(ErrorCode::kReservationConflict,
-                      "host '{}' has been fenced from volume '{}'; discard its cached data{} and "
-                      "attach again from a new process",
-                      writer.name, volume.name(), step);
-  }
-  return {};
-}
-
-Status WriterClaims::Claim::check_holder(const Volume& volume, const WriterSession& writer) const {
-  const std::string_view holder_name = find_other_holder(writer);
-  if (holder_name.empty()) return {};
-  return make_error(ErrorCode::kReservationConflict,
-                    "volume '{}' is attached for writing by host '{}'; detach it there, or fence "
-                    "that host with 'pairstore attach --force'",
-                    volume.name(), holder_name);
-}
-
-Status WriterClaims::Claim::check_writer_count(const Volume& volume,
-                                               std::string_view writer_name) const {
-  if (writers.size() + fences.size() < kMaxWriterCount || !writer_name.contains('@') ||
-      writers.contains(writer_name) || fences.contains(writer_name)) {
-    return {};
-  }
-  return make_error(
-      ErrorCode::kLimitExceeded,
-      "volume '{}' has its limit of {} writers and fences; attach it with a host file",
-      volume.name(), kMaxWriterCount);
-}
-
-void WriterClaims::Claim::insert_writer(std::string_view writer_name) {
-  const bool is_new = writers.try_emplace(std::string(writer_name)).second;
-  if (is_shared || (is_held && writer_name == kAdministratorHostName)) return;
-  if (!have_same_machine(last_writer_name, writer_name)) {
-    last_writer_name = get_writer_machine(writer_name);
-    // The clients of a writer that has stayed attached since the volume was shared are current.
-    if (is_new && !is_held) ++writer_change_count;
-  }
-  is_held = true;
-}
-
-void WriterClaims::Claim::lift_fence(std::string_view writer_name) {
-  if (const auto entry = fences.find(writer_name); entry != fences.end()) {
-    entry->second.set_is_lifted(true);
-  }
-}
-
-void WriterClaims::Claim::merge_lifted_fences(const WriterSession& writer) {
-  const auto is_of_administrator = [](const auto& entry) {
-    return get_writer_host(entry.first) == kAdministratorHostName;
-  };
-  if (std::ranges::any_of(writers, is_of_administrator)) return;
-  proto::VolumeAccess::Fence merged;
-  for (auto entry = fences.begin(); entry != fences.end();) {
-    if (!is_of_administrator(*entry) || !entry->second.is_lifted()) {
-      ++entry;
-      continue;
-    }
-    merged.set_host_name(std::string(kAdministratorHostName));
-    merged.set_last_client_id(std::max(merged.last_client_id(), entry->second.last_client_id()));
-    entry = fences.erase(entry);
-  }
-  if (merged.host_name().empty()) return;
-  merged.set_exempt_client_id(writer.first_client_id);
-  merged.set_is_lifted(true);
-  fences[merged.host_name()] = merged;
+      claim.fences.contains(scope) ? claim.fences[scope].last_client_id() : 0;
+  fence_clients(volume_id, scope);
+  claim.fences[scope].set_last_client_id(std::max(last_client_id, successor.client_id));
 }
 
 }  // namespace pairstore

@@ -1,29 +1,50 @@
 #include "pool/access/writer_sessions.h"
 
 #include "base/test_hooks.h"
-#include "config/principal.h"
 #include "protocol/writer_name.h"
 
 namespace pairstore {
 
 void WriterSessions::load(const proto::AccessState& state) {
-  sessions_.clear();
-  for (const auto& session : state.sessions()) sessions_[session.client_id()] = session;
+  for (const auto& entry : state.sessions()) {
+    const auto found = sessions_.find(entry.client_id());
+    if (found == sessions_.end()) continue;
+    Session& session = found->second;
+    if (entry.has_identity() || !entry.writer_name().empty()) {
+      session.identity = get_stored_identity(entry, entry.writer_name());
+    }
+    session.peer_address = entry.peer_address();
+    session.can_resume_writes = entry.can_resume_writes();
+    session.first_valid_sequence_number = entry.first_valid_sequence_number();
+  }
 }
 
-void WriterSessions::save(proto::AccessState& state) const {
-  for (const auto& [client_id, session] : sessions_) *state.add_sessions() = session;
+void WriterSessions::save(ClaimRules rules, proto::AccessState& state) const {
+  for (const auto& [client_id, session] : sessions_) {
+    proto::AccessState::HostSession entry;
+    if (!session.identity.is_anonymous() && rules == ClaimRules::kTypedWriters) {
+      *entry.mutable_identity() = encode_writer_identity(session.identity);
+    } else if (!session.identity.is_anonymous()) {
+      entry.set_writer_name(format_writer_name(session.identity));
+    }
+    entry.set_peer_address(session.peer_address);
+    entry.set_can_resume_writes(session.can_resume_writes);
+    entry.set_first_valid_sequence_number(session.first_valid_sequence_number);
+    if (entry.ByteSizeLong() == 0) continue;
+    entry.set_client_id(client_id);
+    *state.add_sessions() = std::move(entry);
+  }
 }
 
-const proto::AccessState::HostSession& WriterSessions::get_session(ClientId client_id) const {
+const WriterSessions::Session& WriterSessions::get_session(ClientId client_id) const {
+  static const Session ended_session;
   const auto entry = sessions_.find(client_id);
-  return entry == sessions_.end() ? proto::AccessState::HostSession::default_instance()
-                                  : entry->second;
+  return entry == sessions_.end() ? ended_session : entry->second;
 }
 
 Status WriterSessions::check_write(ClientId client_id, uint64_t sequence_number) const {
   const auto entry = sessions_.find(client_id);
-  if (entry == sessions_.end() || sequence_number >= entry->second.first_valid_sequence_number()) {
+  if (entry == sessions_.end() || sequence_number >= entry->second.first_valid_sequence_number) {
     return {};
   }
   record_probe("access.suspended_write");
@@ -33,30 +54,30 @@ Status WriterSessions::check_write(ClientId client_id, uint64_t sequence_number)
                     sequence_number, client_id);
 }
 
-void WriterSessions::add_session(ClientId client_id, const proto::OpenSession& request) {
-  proto::AccessState::HostSession session;
-  if (request.credential_id() == kAdministratorCredentialId) {
-    const std::string name = derive_writer_name(request);
-    if (name != kAdministratorHostName) session.set_writer_name(name);
-    session.set_peer_address(request.peer_address());
+void WriterSessions::add_session(ClientId client_id, std::string_view host_name, ClaimRules rules,
+                                 const proto::OpenSession& request) {
+  Session& session = sessions_[client_id] = {.identity = {.host_name = std::string(host_name)},
+                                             .can_resume_writes = request.can_resume_writes()};
+  const bool has_typed_writers = rules == ClaimRules::kTypedWriters;
+  if (!has_typed_writers && !session.identity.is_administrator()) return;
+  session.peer_address = request.peer_address();
+  // An owner of release 0.1.0 journals an identity that it does not know, and ignores it.
+  if (has_typed_writers || !request.has_identity()) {
+    session.identity = derive_session_identity(host_name, request);
   }
-  session.set_can_resume_writes(request.can_resume_writes());
-  if (session.ByteSizeLong() == 0) return;
-  session.set_client_id(client_id);
-  sessions_[client_id] = std::move(session);
 }
 
 void WriterSessions::suspend_writes(absl::FunctionRef<bool(ClientId)> is_selected) {
   for (auto& [client_id, session] : sessions_) {
-    if (session.can_resume_writes() && is_selected(client_id)) {
-      session.set_first_valid_sequence_number(UINT64_MAX);
+    if (session.can_resume_writes && is_selected(client_id)) {
+      session.first_valid_sequence_number = UINT64_MAX;
     }
   }
 }
 
 void WriterSessions::resume_writes(ClientId client_id, uint64_t sequence_number) {
   if (const auto entry = sessions_.find(client_id); entry != sessions_.end()) {
-    entry->second.set_first_valid_sequence_number(sequence_number);
+    entry->second.first_valid_sequence_number = sequence_number;
   }
 }
 

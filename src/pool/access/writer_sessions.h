@@ -1,38 +1,59 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
+
+#include <map>
 
 #include "base/error.h"
 #include "base/types.h"
+#include "pool/access/volume_claim.h"
 #include "protocol/host.pb.h"
 
 namespace pairstore {
 
 // What access control knows of host sessions beyond the duplicate table.
 //
-// A client without an instance name cannot name the dead process that it succeeds. Its attach
-// therefore suspends the writes of all such sessions that may write the volume. A running client
-// resumes them and sends them again. The writes of a dead one are never applied.
+// A client cannot name every dead process that it succeeds. Its attach therefore suspends the
+// writes of the other sessions that may write the volume. A running client resumes them and sends
+// them again. The writes of a dead one are never applied.
 class WriterSessions {
  public:
-  void load(const proto::AccessState& state);
-  void save(proto::AccessState& state) const;
+  struct Session {
+    WriterIdentity identity;
+    std::string peer_address;
+    bool can_resume_writes = false;
+    uint64_t first_valid_sequence_number = 0;
+  };
 
-  // Returns the default instance if the session has no attribute.
-  [[nodiscard]] const proto::AccessState::HostSession& get_session(ClientId client_id) const;
+  void clear() { sessions_.clear(); }
+  // Call after add_session() for every session, because a session without attributes is not stored.
+  void load(const proto::AccessState& state);
+  void save(ClaimRules rules, proto::AccessState& state) const;
+
+  // Returns an empty Session for one that has ended.
+  [[nodiscard]] const Session& get_session(ClientId client_id) const;
+  [[nodiscard]] const std::map<ClientId, Session>& get_sessions() const { return sessions_; }
   // Fails with kWritesSuspended.
   [[nodiscard]] Status check_write(ClientId client_id, uint64_t sequence_number) const;
 
-  void add_session(ClientId client_id, const proto::OpenSession& request);
+  // Keeps only the attributes that rules use.
+  void add_session(ClientId client_id, std::string_view host_name, ClaimRules rules,
+                   const proto::OpenSession& request);
   void remove_session(ClientId client_id) { sessions_.erase(client_id); }
+  // These require an open session.
+  void set_identity(ClientId client_id, WriterIdentity identity) {
+    sessions_.at(client_id).identity = std::move(identity);
+  }
+  void set_peer_address(ClientId client_id, const std::string& peer_address) {
+    sessions_.at(client_id).peer_address = peer_address;
+  }
   // Affects only the sessions that can resume their writes.
   void suspend_writes(absl::FunctionRef<bool(ClientId)> is_selected);
   // The writes that precede sequence_number stay refused.
   void resume_writes(ClientId client_id, uint64_t sequence_number);
 
  private:
-  absl::btree_map<ClientId, proto::AccessState::HostSession> sessions_;
+  std::map<ClientId, Session> sessions_;
 };
 
 }  // namespace pairstore

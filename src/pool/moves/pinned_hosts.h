@@ -16,6 +16,9 @@ class PinnedHosts {
   void load(const proto::PoolMetadata& metadata);
   void save(proto::MoveState& state) const;
 
+  [[nodiscard]] bool is_pinned(const std::string& host_name) const {
+    return host_names_.contains(host_name);
+  }
   void set_pinned(CredentialId credential_id, bool is_pinned);
   // For a state that may lack connections: pins every host that can be a stock host.
   void pin_all_hosts();

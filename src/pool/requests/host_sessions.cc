@@ -2,12 +2,19 @@
 
 #include "base/test_hooks.h"
 #include "protocol/frame.h"
+#include "protocol/writer_name.h"
 
 namespace pairstore {
 namespace {
 
 constexpr int kExpiryChecksPerPeriod = 64;
 constexpr size_t kMaxExpiriesPerIteration = 256;
+constexpr int kTicksPerHostTimeout = 8;
+
+Duration get_tick_interval(const Settings& settings) {
+  return std::min(settings.session.expiry / kExpiryChecksPerPeriod,
+                  settings.detection.host_timeout / kTicksPerHostTimeout);
+}
 
 }  // namespace
 
@@ -19,8 +26,10 @@ HostSessions::HostSessions(Clock& clock, PoolLocator pool, PoolState& state, Jou
       writer_(writer),
       replies_(replies),
       batch_timer_(clock.create_timer([this] { expire_inactive_sessions(); })),
+      tick_timer_(clock, get_tick_interval(pool_.get_settings()),
+                  [this] { session_time_ += get_tick_interval(pool_.get_settings()); }),
       check_timer_(clock, pool_.get_settings().session.expiry / kExpiryChecksPerPeriod,
-                   [this] { advance_session_time(); }) {
+                   [this] { expire_inactive_sessions(); }) {
   sessions_.record_activity_of_all(session_time_);
 }
 
@@ -37,6 +46,7 @@ void HostSessions::open_session(const RequestContext& context, ByteSpan payload)
   request->set_credential_id(context.credential_id);
   if (sessions_.find_client(*request) == 0) {
     Status admission = state_.get_access().check_credential(context.credential_id);
+    if (admission) admission = check_identity(*request);
     if (admission) admission = evict_session_if_full(context.credential_id);
     if (!admission) {
       replies_.send_read_reply(context, forward_error(admission),
@@ -52,9 +62,19 @@ void HostSessions::open_session(const RequestContext& context, ByteSpan payload)
   }
   proto::SessionGrant grant;
   grant.set_client_id(sessions_.find_client(*request));
+  grant.set_accepts_identity(true);
   record_activity(grant.client_id());
   replies_.send_read_reply(context, view_as_bytes(grant.SerializeAsString()),
                            state_.get_ring().get_head().offset);
+}
+
+Status HostSessions::check_identity(const proto::OpenSession& request) const {
+  if (!request.has_identity() || writer_.has_feature_level(kThirdFeatureLevel)) {
+    return validate_session_identity(request);
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "pool {} is below feature level 3; open the session without an identity",
+                    pool_.get_pool().name);
 }
 
 Status HostSessions::evict_session_if_full(CredentialId credential_id) {
@@ -78,13 +98,8 @@ Status HostSessions::evict_session_if_full(CredentialId credential_id) {
 }
 
 void HostSessions::record_activity(ClientId client_id) {
-  session_time_ += Duration(1);  // Orders the activity between two expiry checks.
+  session_time_ += Duration(1);  // Orders the activity between two ticks.
   sessions_.record_activity(client_id, session_time_);
-}
-
-void HostSessions::advance_session_time() {
-  session_time_ += pool_.get_settings().session.expiry / kExpiryChecksPerPeriod;
-  expire_inactive_sessions();
 }
 
 void HostSessions::expire_inactive_sessions() {

@@ -19,11 +19,14 @@ class HostSessions {
   void record_activity(ClientId client_id);
   // While paused, no session expires.
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
+  [[nodiscard]] bool is_paused() const { return is_paused_; }
+  // The clock of the activity times. It starts at 0 when this owner begins to serve.
+  [[nodiscard]] TimePoint get_session_time() const { return session_time_; }
 
  private:
   // At a limit, expires a session of the same credential, or for the administrator any session.
   Status evict_session_if_full(CredentialId credential_id);
-  void advance_session_time();
+  [[nodiscard]] Status check_identity(const proto::OpenSession& request) const;
   void expire_inactive_sessions();
   void expire_session(ClientId client_id);
 
@@ -33,8 +36,9 @@ class HostSessions {
   JournalWriter& writer_;
   ReplyQueue& replies_;
   bool is_paused_ = false;
-  TimePoint session_time_;  // Advances with check_timer_, and so not while the process is frozen.
+  TimePoint session_time_;  // Advances with tick_timer_, and so not while the process is frozen.
   std::unique_ptr<Timer> batch_timer_;
+  PeriodicTimer tick_timer_;
   PeriodicTimer check_timer_;
 };
 

@@ -136,6 +136,9 @@ proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,
                         !access.check_mapping(credential_id, volume.id(), /*is_write=*/true));
   if (credential_id == kAdministratorCredentialId) {
     *info.mutable_access() = access.describe_volume(volume.id());
+  } else if (auto own = access.describe_own_writers(volume.id(), credential_id);
+             own.writers_size() > 0) {
+    *info.mutable_access() = std::move(own);
   }
   return info;
 }

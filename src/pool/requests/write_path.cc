@@ -24,6 +24,7 @@ WritePath::WritePath(const Dependencies& dependencies)
       state_(dependencies.state),
       ring_(state_.get_ring()),
       sessions_(dependencies.sessions),
+      arbiter_(dependencies.arbiter),
       writer_(dependencies.writer),
       space_(dependencies.space),
       cipher_(dependencies.cipher),
@@ -53,8 +54,7 @@ bool WritePath::try_answer_without_record(const RequestContext& context) {
 
 AdmissionResult WritePath::try_execute(const RequestContext& context, ByteSpan payload) {
   const HostOpcode opcode = context.request.opcode;
-  // A record before a command can move the command's record past the end of the ring.
-  if (!writer_.has_space(opcode == HostOpcode::kWrite ? payload.size() : 2 * payload.size())) {
+  if (!has_journal_space(opcode, payload)) {
     record_probe("write.journal_full");
     return AdmissionResult::kPoolMustWait;
   }
@@ -70,8 +70,12 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context, Byte
   // 1. Check the writer, the range and the pool's space.
   const HostRequest& request = context.request;
   const AccessControl& access = state_.get_access();
-  const Status permission =
+  Status permission =
       access.check_write(request.client_id, request.sequence_number, request.volume_id);
+  if (!permission && permission.error().code == ErrorCode::kReservationConflict) {
+    if (const auto result = arbitrate_claim(context, request.volume_id, payload)) return *result;
+    permission = access.check_write(request.client_id, request.sequence_number, request.volume_id);
+  }
   const auto volume = permission ? state_.get_catalog().check_write_range(
                                        request.volume_id, request.offset, request.length)
                                  : forward_error(permission);
@@ -119,6 +123,12 @@ AdmissionResult WritePath::try_execute_command(const RequestContext& context, By
     return AdmissionResult::kAdmitted;
   }
   if (*space != AdmissionResult::kAdmitted) return *space;
+  if (const auto& attach = host_command->access().attach_volume();
+      host_command->access().has_attach_volume() && !attach.is_forced() &&
+      !attach.is_resumption()) {
+    if (const auto result = arbitrate_claim(context, attach.volume_id(), payload)) return *result;
+  }
+  arbiter_.record_ending_sessions(*host_command, context.request.client_id);
   std::string change = describe_access_change(state_, *host_command, context.request.client_id);
   proto::JournalCommand command;
   *command.mutable_host_command() = *host_command;
@@ -129,6 +139,25 @@ AdmissionResult WritePath::try_execute_command(const RequestContext& context, By
   if (status) space_.record_command(*host_command);
   acknowledge_after_commit(context, status);
   return AdmissionResult::kAdmitted;
+}
+
+std::optional<AdmissionResult> WritePath::arbitrate_claim(const RequestContext& context,
+                                                          VolumeId volume_id, ByteSpan payload) {
+  const Result<bool> is_replaced = arbiter_.arbitrate_claim(context.request.client_id, volume_id);
+  if (!is_replaced) {
+    refuse_request(context, is_replaced.error());
+    return AdmissionResult::kAdmitted;
+  }
+  if (!*is_replaced) return std::nullopt;
+  audit_change(context, fmt::format("attach {}, taking it from an earlier boot",
+                                    state_.get_catalog().find_by_id(volume_id)->name()));
+  if (has_journal_space(context.request.opcode, payload)) return std::nullopt;
+  return AdmissionResult::kPoolMustWait;
+}
+
+bool WritePath::has_journal_space(HostOpcode opcode, ByteSpan payload) const {
+  // A record before a command can move the command's record past the end of the ring.
+  return writer_.has_space(opcode == HostOpcode::kWrite ? payload.size() : 2 * payload.size());
 }
 
 void WritePath::audit_change(const RequestContext& context, std::string action) const {

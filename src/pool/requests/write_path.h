@@ -2,7 +2,7 @@
 
 #include "pool/encryption/block_cipher.h"
 #include "pool/moves/export_tracker.h"
-#include "pool/requests/host_sessions.h"
+#include "pool/requests/writer_arbiter.h"
 #include "pool/space/space_account.h"
 
 namespace pairstore {
@@ -15,6 +15,7 @@ class WritePath {
     PoolLocator pool;
     PoolState& state;
     HostSessions& sessions;
+    WriterArbiter& arbiter;
     JournalWriter& writer;
     SpaceAccount& space;
     BlockCipher& cipher;
@@ -38,6 +39,11 @@ class WritePath {
   // For kWrite and kZero.
   AdmissionResult try_execute_write(const RequestContext& context, ByteSpan payload);
   AdmissionResult try_execute_command(const RequestContext& context, ByteSpan payload);
+  // Lets the WriterArbiter act on a write or an attach that another writer may exclude. Returns a
+  // result if the request must not be executed now.
+  std::optional<AdmissionResult> arbitrate_claim(const RequestContext& context, VolumeId volume_id,
+                                                 ByteSpan payload);
+  [[nodiscard]] bool has_journal_space(HostOpcode opcode, ByteSpan payload) const;
   void audit_change(const RequestContext& context, std::string action) const;
   void refuse_request(const RequestContext& context, const Error& error);
   // Sends status once every record that has been appended so far is committed.
@@ -47,6 +53,7 @@ class WritePath {
   PoolState& state_;
   const JournalRing& ring_;
   HostSessions& sessions_;
+  WriterArbiter& arbiter_;
   JournalWriter& writer_;
   SpaceAccount& space_;
   BlockCipher& cipher_;

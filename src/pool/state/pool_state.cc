@@ -33,8 +33,7 @@ Status PoolState::load_checkpoint(ByteSpan metadata) {
   }
   catalog_.load(*message);
   sessions_.load(*message);
-  if (Status status = access_.load(message->access()); !status) return status;
-  if (!catalog_.has_lifetime()) access_.load_legacy_sessions(*message);
+  if (Status status = access_.load(*message); !status) return status;
   exports_.load(*message);
   imports_.load(*message);
   manager_records_.load(*message);
@@ -141,6 +140,8 @@ Status PoolState::apply_command(const JournalRecord& record) {
     case proto::JournalCommand::kBeginLifetime:
       ++metadata_version_;
       return begin_lifetime(command->begin_lifetime());
+    case proto::JournalCommand::kWriterRecord:
+      return access_.apply_record(command->writer_record());
     case proto::JournalCommand::OPERATION_NOT_SET:
       break;
   }
@@ -187,9 +188,7 @@ Status PoolState::apply_host_command(const proto::Command& command, const Record
     case proto::Command::kPutManagerRecord:
       return manager_records_.put_record(command.put_manager_record());
     case proto::Command::kFenceEarlierSessions:
-      for (const ClientId fenced_id : sessions_.fence_earlier_sessions(client_id)) {
-        access_.replace_session(fenced_id, client_id);
-      }
+      access_.fence_earlier_sessions(client_id);
       return {};
     case proto::Command::kCloseSession:
       if (command.close_session().is_final() && sessions_.check_session(client_id)) {

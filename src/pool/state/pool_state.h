@@ -92,7 +92,9 @@ class PoolState {
   JournalRing& ring_;
   VolumeCatalog catalog_;
   HostSessionTable sessions_;
-  AccessControl access_{catalog_, sessions_};
+  AccessControl access_{catalog_, sessions_, [this](const std::string& host_name) {
+                          return exports_.get_pinned_hosts().is_pinned(host_name);
+                        }};
   ExportTable exports_{catalog_, access_};
   ImportTable imports_{catalog_, access_};
   ManagerRecordTable manager_records_;

@@ -125,13 +125,17 @@ Status HostSessionTable::open_session(const proto::OpenSession& request, Epoch e
   return {};
 }
 
-std::vector<ClientId> HostSessionTable::fence_earlier_sessions(ClientId client_id) {
+std::vector<ClientId> HostSessionTable::fence_earlier_sessions(
+    ClientId client_id, absl::FunctionRef<bool(ClientId)> is_alias) {
   const auto newest = sessions_.find(client_id);
   if (newest == sessions_.end() || newest->second.instance_name.empty()) return {};
   const Session& successor = newest->second;
   std::vector<ClientId> fenced_ids;
   for (auto& [earlier_id, session] : std::ranges::subrange(sessions_.begin(), newest)) {
-    if (!session.is_instance(successor.owner.credential_id, successor.instance_name)) continue;
+    if (!session.is_instance(successor.owner.credential_id, successor.instance_name) &&
+        !is_alias(earlier_id)) {
+      continue;
+    }
     record_probe("sessions.fenced");
     session.is_fenced = true;
     session.results.clear();
@@ -158,12 +162,14 @@ void HostSessionTable::record_result(ClientId client_id, uint64_t sequence_numbe
 
 void HostSessionTable::record_activity(ClientId client_id, TimePoint time) {
   if (const auto entry = sessions_.find(client_id); entry != sessions_.end()) {
+    if (entry->second.first_activity == TimePoint()) entry->second.first_activity = time;
     entry->second.last_activity = time;
   }
 }
 
 void HostSessionTable::record_activity_of_all(TimePoint time) {
-  for (auto& [client_id, session] : sessions_) session.last_activity = time;
+  for (auto& [client_id, session] : sessions_)
+    session.first_activity = session.last_activity = time;
 }
 
 std::vector<ClientId> HostSessionTable::list_inactive_sessions(TimePoint time,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 #include <optional>
@@ -29,6 +31,9 @@ class HostSessionTable {
   [[nodiscard]] SessionOwner get_owner(ClientId client_id) const {
     return sessions_.at(client_id).owner;
   }
+  [[nodiscard]] const std::string& get_instance_name(ClientId client_id) const {
+    return sessions_.at(client_id).instance_name;
+  }
   [[nodiscard]] std::vector<ClientId> list_sessions(CredentialId credential_id) const;
   [[nodiscard]] bool has_stock_session(CredentialId credential_id) const;
   // Fails with kSessionExpired, kFenced, or kPermissionDenied for another credential's session.
@@ -44,14 +49,24 @@ class HostSessionTable {
 
   Status open_session(const proto::OpenSession& request, Epoch epoch);
   void close_session(ClientId client_id) { sessions_.erase(client_id); }
-  // Returns the sessions that it has fenced.
-  std::vector<ClientId> fence_earlier_sessions(ClientId client_id);
+  // Returns the sessions that it has fenced. is_alias selects those of the same instance that have
+  // another instance name.
+  std::vector<ClientId> fence_earlier_sessions(
+      ClientId client_id,
+      absl::FunctionRef<bool(ClientId)> is_alias = [](ClientId /*client_id*/) { return false; });
   void record_result(ClientId client_id, uint64_t sequence_number, uint64_t first_unanswered,
                      ErrorCode result);
 
   // Activity times are local to the owner, which uses them to choose the sessions to expire.
   void record_activity(ClientId client_id, TimePoint time);
   void record_activity_of_all(TimePoint time);
+  // These require that the session exists. The first activity is that of its grant by this owner.
+  [[nodiscard]] TimePoint get_first_activity(ClientId client_id) const {
+    return sessions_.at(client_id).first_activity;
+  }
+  [[nodiscard]] TimePoint get_last_activity(ClientId client_id) const {
+    return sessions_.at(client_id).last_activity;
+  }
   // Returns up to max_count sessions whose last activity was before time.
   [[nodiscard]] std::vector<ClientId> list_inactive_sessions(TimePoint time,
                                                              size_t max_count) const;
@@ -66,6 +81,7 @@ class HostSessionTable {
     bool is_fenced = false;
     uint64_t first_unanswered = 0;
     std::deque<uint8_t> results;  // From first_unanswered on.
+    TimePoint first_activity;
     TimePoint last_activity;
 
     [[nodiscard]] bool is_instance(CredentialId credential_id, const std::string& name) const {

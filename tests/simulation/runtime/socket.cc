@@ -29,6 +29,8 @@ class Socket::SocketStream final : public Stream {
 
   [[nodiscard]] size_t get_queued_bytes() const override { return socket_->queued_bytes_.size(); }
 
+  [[nodiscard]] std::string get_peer_host() const override { return "simulated"; }
+
   void set_reading_paused(bool is_paused) override {
     if (std::exchange(socket_->is_reading_paused_, is_paused) && !is_paused) {
       socket_->has_unpresented_bytes_ = true;

@@ -2,7 +2,6 @@
 
 #include "base/test_hooks.h"
 #include "protocol/principal.h"
-#include "protocol/writer_name.h"
 
 namespace pairstore::simulation {
 namespace {
@@ -130,7 +129,7 @@ Task<Status> AccessHost::restart_fenced_host(WriterHost& fenced_host, PoolClient
   command.mutable_access()->set_volume_name(kVolumeName);
   command.mutable_access()->set_unfence_writer_name(fenced_host.origin.empty()
                                                         ? fenced_host.record.name()
-                                                        : make_writer_name(fenced_host.origin));
+                                                        : "administrator@" + fenced_host.origin);
   co_return co_await get_client().execute_command(command);
 }
 

@@ -125,12 +125,17 @@ TEST_F(NvmeAccessTest, NullGroupAndDegeneratePublicValuesAreRefused) {
   }
 }
 
-TEST_F(NvmeAccessTest, RemappedHostWritesOnlyOnANewAssociation) {
+TEST_F(NvmeAccessTest, RemappedHostWritesOnlyOnANewAssociationOnceItsFenceIsLifted) {
   const Path path = connect_path(0);
   EXPECT_EQ(write_block(path, 'a'), kSuccess);
   map_volume("data", host_, /*is_read_only=*/true);
   map_volume("data", host_);
   EXPECT_EQ(write_block(path, 'b'), kReservationConflict);
+  EXPECT_EQ(write_block(connect_path(0), 'b'), kReservationConflict);
+  administer([this](proto::Command& command) {
+    command.mutable_access()->set_volume_name("data");
+    command.mutable_access()->set_unfence_writer_name(host_.name());
+  });
   EXPECT_EQ(write_block(connect_path(0), 'c'), kSuccess);
   EXPECT_EQ(read_block_natively(), 'c');
 }

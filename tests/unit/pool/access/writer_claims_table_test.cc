@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "pool/access/writer_claims.h"
+#include "protocol/writer_name.h"
 
 namespace pairstore {
 namespace {
@@ -12,6 +13,7 @@ class WriterClaimsTableTest : public testing::Test {
   WriterClaimsTableTest() {
     catalog_.begin_lifetime(make_lifetime());
     volume_.set_id(1);
+    volume_.set_name("data");
   }
 
   static proto::PoolLifetime make_lifetime() {
@@ -22,8 +24,12 @@ class WriterClaimsTableTest : public testing::Test {
 
   // A client of release 0.1.0 has an empty origin.
   WriterSession open_writer(const std::string& origin, std::string_view peer_address = "") {
+    return open_session(parse_writer_name("administrator@" + origin), peer_address);
+  }
+
+  WriterSession open_session(const WriterIdentity& identity, std::string_view peer_address = "") {
     EXPECT_TRUE(sessions_.open_session({}, /*epoch=*/1));
-    return {.name = names_.emplace_back(make_writer_name(origin)),
+    return {.identity = identities_.emplace_back(identity),
             .client_id = sessions_.get_last_client_id(),
             .first_client_id = sessions_.get_last_client_id(),
             .peer_address = peer_address};
@@ -50,7 +56,7 @@ class WriterClaimsTableTest : public testing::Test {
     return access;
   }
 
-  std::deque<std::string> names_;
+  std::deque<WriterIdentity> identities_;
   VolumeCatalog catalog_;
   HostSessionTable sessions_;
   Volume volume_;
@@ -100,8 +106,9 @@ TEST_F(WriterClaimsTableTest, GatewayThatWasStartingIsNotReplaced) {
     const WriterSession other = open_writer("one:/b.sock");
     const WriterSession gateway = open_writer("one:/a.sock");
     EXPECT_TRUE(!attaches_first || attach_and_write(gateway));
-    EXPECT_TRUE(attach_and_write(other, /*is_forced=*/false, {gateway.name}));
-    EXPECT_EQ(claims_.has_writer(volume_.id(), gateway.name), attaches_first);
+    EXPECT_TRUE(
+        attach_and_write(other, /*is_forced=*/false, {format_writer_name(gateway.identity)}));
+    EXPECT_EQ(claims_.has_writer(volume_.id(), gateway.identity), attaches_first);
     EXPECT_TRUE(attach_and_write(gateway));
   }
 }
@@ -110,7 +117,7 @@ TEST_F(WriterClaimsTableTest, FencesOfReplacedGatewaysAreMergedAndStillRefuseThe
   std::vector gateways{open_writer("one:/first.sock")};
   EXPECT_TRUE(attach_and_write(gateways.back()));
   for (size_t index = 0; index < kMaxWriterCount + 1; ++index) {
-    const std::string_view replaced_name = gateways.back().name;
+    const std::string replaced_name = format_writer_name(gateways.back().identity);
     gateways.push_back(open_writer(fmt::format("one:/{}.sock", index)));
     ASSERT_TRUE(attach_and_write(gateways.back(), /*is_forced=*/false, {replaced_name}));
   }
@@ -131,6 +138,37 @@ TEST_F(WriterClaimsTableTest, WriterThatStaysAttachedThroughUnsharingIsNoChangeO
   EXPECT_TRUE(claims_.lift_fences(volume_, "administrator@two"));
   EXPECT_TRUE(attach_and_write(open_writer("two:/a.sock")));
   EXPECT_EQ(save_access().writer_change_count(), 1);
+}
+
+TEST_F(WriterClaimsTableTest, UnknownAddressMatchesAnyOnlyBelowLevel3) {
+  for (const bool has_typed_writers : {false, true}) {
+    claims_.remove_all_volumes();
+    claims_.set_typed_writers(has_typed_writers);
+    EXPECT_TRUE(attach_and_write(open_writer("one:/a.sock")));
+    EXPECT_EQ(attach_and_write(open_writer("", "10.0.0.2")), !has_typed_writers);
+  }
+}
+
+TEST_F(WriterClaimsTableTest, ReleasedClonesDifferByTheirAddresses) {
+  claims_.set_typed_writers(true);
+  EXPECT_TRUE(attach_and_write(open_writer("one:/a.sock", "10.0.0.1")));
+  EXPECT_FALSE(attach_and_write(open_writer("one:/a.sock", "10.0.0.2")));
+  EXPECT_TRUE(attach_and_write(open_writer("one:/b.sock", "10.0.0.1")));
+}
+
+TEST_F(WriterClaimsTableTest, FencesOfReplacedBootsAreBoundedAndStillRefuseThem) {
+  claims_.set_typed_writers(true);
+  std::vector<WriterSession> boots;
+  for (uint64_t boot_id = 1; boot_id <= 3 * kMaxBootFenceCount; ++boot_id) {
+    boots.push_back(open_session(
+        {.host_name = "db1", .machine_name = "one", .machine_id = 2, .boot_id = boot_id}));
+    EXPECT_EQ(can_write(boots.back()), boot_id == 1);
+    claims_.replace_boot(volume_, boots.back());
+    EXPECT_TRUE(attach_and_write(boots.back()));
+    EXPECT_LE(save_access().fences_size(), kMaxBootFenceCount + 1);
+  }
+  claims_.remove_session(boots.back().client_id, /*keeps_claims=*/false);
+  EXPECT_EQ(std::ranges::count_if(boots, [this](auto& writer) { return can_write(writer); }), 1);
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "protocol/writer_name.h"
+#include "runtime/condition.h"
 #include "unit/pool/access/access_fixture.h"
 
 namespace pairstore {
@@ -14,6 +15,26 @@ class WriterIdentityTest : public AccessFixture {
     return create_pool_client(
         cluster_.get_runtime(), fuzz::FuzzCluster::get_pool(),
         {.instance_name = instance_name, .origin = origin, .keeps_claims = keeps_claims});
+  }
+
+  std::unique_ptr<PoolClient> connect_from_boot(uint64_t boot_id) {
+    return create_pool_client(
+        cluster_.get_runtime(), get_pool_as(alpha_),
+        {.identity = WriterIdentity{.machine_name = "one", .machine_id = 2, .boot_id = boot_id}});
+  }
+
+  // Returns the first result that does not ask for a retry.
+  ErrorCode attach_until_decided(PoolClient& client) {
+    ErrorCode code = kClaimPending;
+    while ((code = get_code(attach_volume(client))) == kClaimPending) {
+      std::ignore = cluster_.run_task(sleep_briefly());
+    }
+    return code;
+  }
+
+  Task<Status> sleep_briefly() {
+    co_await sleep_for(cluster_.get_runtime(), std::chrono::milliseconds(500));
+    co_return Status();
   }
 
   proto::VolumeInfo query_volume(const std::string& name = kVolumeName) {
@@ -106,11 +127,24 @@ TEST_F(WriterIdentityTest, MachinesWithOneHostNameDifferByTheirMachineIds) {
             kReservationConflict);
 }
 
+TEST_F(WriterIdentityTest, NewBootWaitsForTheWholeTimeoutUnderOneOwner) {
+  auto original = connect_from_boot(1);
+  EXPECT_TRUE(attach_volume(*original));
+  EXPECT_EQ(attach_until_decided(*connect_from_boot(2)), kReservationConflict);
+  original.reset();
+  for (int index = 0; index < 16; ++index) std::ignore = cluster_.run_task(sleep_briefly());
+  cluster_.kill_owner();
+  const TimePoint takeover_time = cluster_.get_runtime().get_time();
+  EXPECT_EQ(attach_until_decided(*connect_from_boot(2)), kOk);
+  EXPECT_GE(cluster_.get_runtime().get_time() - takeover_time, std::chrono::seconds(10));
+  EXPECT_THAT(attach_volume(*connect_from_boot(1)).error().message, testing::HasSubstr("unfence"));
+}
+
 TEST_F(WriterIdentityTest, OnlyItsOwnMachineReplacesAnAbandonedGateway) {
   const auto abandoned = connect_from("one:/a.sock", "a");
   EXPECT_TRUE(attach_volume(*abandoned));
   proto::AccessCommand::AttachVolume conditions;
-  conditions.add_replaced_writer_names(make_writer_name("one:/a.sock"));
+  conditions.add_replaced_writer_names("administrator@one:/a.sock");
   EXPECT_EQ(attach_with(*connect_from("two:/b.sock"), conditions), kReservationConflict);
   EXPECT_EQ(write_sector(*abandoned), kOk);
   EXPECT_EQ(attach_with(*connect_from("one:/b.sock"), conditions), kOk);

@@ -1,0 +1,221 @@
+#include "pool/access/volume_claim.h"
+
+#include "base/test_hooks.h"
+#include "protocol/writer_name.h"
+
+namespace pairstore {
+namespace {
+
+// The administrator's later clients without a machine can be anywhere, so that scope never blocks.
+bool can_block_later_clients(const WriterIdentity& scope) {
+  return !scope.is_administrator() || !scope.is_anonymous();
+}
+
+bool is_change_of_writer(const WriterIdentity& last, const WriterIdentity& next) {
+  if (last.host_name != next.host_name) return true;
+  if (last.is_anonymous() || next.is_anonymous()) {
+    return last.is_administrator() && last.is_anonymous() != next.is_anonymous();
+  }
+  return compare_writers(last, "", next, "") != WriterMatch::kSameBoot;
+}
+
+}  // namespace
+
+void VolumeClaim::load(const proto::VolumeAccess& access) {
+  *this = {.is_shared = access.is_shared(),
+           .is_held = !access.writer_host_name().empty(),
+           .last_writer = access.has_last_writer() ? decode_writer_identity(access.last_writer())
+                                                   : parse_writer_name(access.last_writer_name()),
+           .writer_change_count = access.writer_change_count()};
+  for (const auto& fence : access.fences()) {
+    fences[get_stored_identity(fence, fence.host_name())] = fence;
+  }
+  for (const auto& writer : access.writers()) {
+    writers[get_stored_identity(writer, writer.name())] = {
+        {writer.client_ids().begin(), writer.client_ids().end()}, writer.peer_address()};
+  }
+  if (is_held && writers.empty()) {
+    writers[{.host_name = access.writer_host_name()}].client_ids.insert(
+        access.writer_client_ids().begin(), access.writer_client_ids().end());
+  }
+}
+
+void VolumeClaim::save(ClaimRules rules, bool includes_client_ids,
+                       proto::VolumeAccess& access) const {
+  // Every release can parse the name of any other identity, so a volume can move to an older pool.
+  const auto needs_identity = [rules](const WriterIdentity& identity) {
+    return rules == ClaimRules::kTypedWriters &&
+           (identity.machine_id != 0 || (!identity.is_administrator() && !identity.is_anonymous()));
+  };
+  access.set_is_shared(is_shared);
+  if (is_held) access.set_writer_host_name(writers.begin()->first.host_name);
+  for (const auto& [identity, writer] : writers) {
+    proto::VolumeAccess::Writer& entry = *access.add_writers();
+    entry.set_name(format_writer_name(identity));
+    if (needs_identity(identity)) *entry.mutable_identity() = encode_writer_identity(identity);
+    if (!includes_client_ids) continue;
+    entry.mutable_client_ids()->Add(writer.client_ids.begin(), writer.client_ids.end());
+    entry.set_peer_address(writer.peer_address);
+  }
+  for (const auto& [scope, fence] : fences) {
+    proto::VolumeAccess::Fence& entry = *access.add_fences() = fence;
+    entry.set_host_name(format_scope_name(scope));
+    if (needs_identity(scope)) *entry.mutable_identity() = encode_writer_identity(scope);
+  }
+  if (needs_identity(last_writer)) {
+    *access.mutable_last_writer() = encode_writer_identity(last_writer);
+  } else {
+    access.set_last_writer_name(format_writer_name(last_writer));
+  }
+  access.set_writer_change_count(writer_change_count);
+}
+
+WriterMatch VolumeClaim::match_holder(ClaimRules rules, const WriterMap::value_type& holder,
+                                      const WriterSession& writer) {
+  const auto& [identity, state] = holder;
+  if (identity.host_name != writer.identity.host_name) return WriterMatch::kOtherMachine;
+  const bool is_reservation = identity.is_anonymous() && state.client_ids.empty();
+  const bool is_address_unknown = state.peer_address.empty() || writer.peer_address.empty();
+  if (rules == ClaimRules::kTypedWriters) {
+    return is_reservation && is_address_unknown
+               ? WriterMatch::kSameBoot
+               : compare_writers(identity, state.peer_address, writer.identity,
+                                 writer.peer_address);
+  }
+  const bool is_same =
+      identity.is_anonymous() || writer.identity.is_anonymous()
+          ? is_reservation || is_address_unknown || state.peer_address == writer.peer_address
+          : identity.has_same_machine(writer.identity);
+  return is_same ? WriterMatch::kSameBoot : WriterMatch::kOtherMachine;
+}
+
+bool VolumeClaim::is_inherited_by(ClaimRules rules, const WriterMap::value_type& holder,
+                                  const WriterSession& writer) {
+  const auto& [identity, state] = holder;
+  return state.client_ids.empty() && identity != writer.identity &&
+         (identity.is_anonymous() || (identity.has_same_machine(writer.identity) &&
+                                      identity.socket_path == writer.identity.socket_path)) &&
+         match_holder(rules, holder, writer) == WriterMatch::kSameBoot;
+}
+
+const WriterIdentity* VolumeClaim::find_other_holder(ClaimRules rules,
+                                                     const WriterSession& writer) const {
+  if (!is_held) return nullptr;
+  const auto excludes_writer = [&](const auto& holder) {
+    return match_holder(rules, holder, writer) != WriterMatch::kSameBoot;
+  };
+  if (const auto own = writers.find(writer.identity); own != writers.end()) {
+    const bool has_joined = own->second.client_ids.contains(writer.client_id);
+    if (has_joined && rules == ClaimRules::kTypedWriters) return nullptr;
+    if (!writer.identity.is_anonymous() && !excludes_writer(*own)) return nullptr;
+  }
+  const auto holder = std::ranges::find_if(writers, excludes_writer);
+  return holder == writers.end() ? nullptr : &holder->first;
+}
+
+Status VolumeClaim::check_holder(ClaimRules rules, const Volume& volume,
+                                 const WriterSession& writer) const {
+  const WriterIdentity* holder = find_other_holder(rules, writer);
+  if (holder == nullptr) return {};
+  const std::string name = format_writer_name(*holder);
+  return make_error(ErrorCode::kReservationConflict,
+                    "volume '{}' is attached for writing by host {}{}; detach it there, or fence "
+                    "that host with 'pairstore attach --force'",
+                    volume.name(),
+                    holder->is_administrator() || holder->is_anonymous()
+                        ? fmt::format("'{}'", name)
+                        : fmt::format("'{}' as {}", holder->host_name, name),
+                    holder->has_same_machine(writer.identity)
+                        ? ", another machine with this one's ID, such as the original of a clone"
+                        : "");
+}
+
+Status VolumeClaim::check_fences(const Volume& volume, const WriterSession& writer,
+                                 bool lifts_fence) const {
+  for (const auto& [scope, fence] : fences) {
+    if (!scope.contains(writer.identity)) continue;
+    const bool blocks_writer = !fence.is_lifted() && !lifts_fence && can_block_later_clients(scope);
+    if (!blocks_writer && !is_fenced_client(fence, writer)) continue;
+    record_probe("access.fenced_request");
+    const std::string step = blocks_writer ? fmt::format(", run 'pairstore volume unfence {} {}'",
+                                                         volume.name(), format_scope_name(scope))
+                                           : "";
+    return make_error(ErrorCode::kReservationConflict,
+                      "host '{}' has been fenced from volume '{}'; discard its cached data{} and "
+                      "attach again from a new process",
+                      format_holder_name(writer.identity), volume.name(), step);
+  }
+  return {};
+}
+
+Status VolumeClaim::check_writer_count(const Volume& volume, const WriterIdentity& writer) const {
+  if (writers.size() + fences.size() < kMaxWriterCount || writer.is_anonymous() ||
+      writers.contains(writer) || fences.contains(writer)) {
+    return {};
+  }
+  return make_error(ErrorCode::kLimitExceeded,
+                    "volume '{0}' has its limit of {1} writers and fences; detach some, or lift "
+                    "fences with 'pairstore volume unfence {0} HOST'",
+                    volume.name(), kMaxWriterCount);
+}
+
+VolumeClaim::Writer& VolumeClaim::insert_writer(ClaimRules rules, const WriterIdentity& identity) {
+  auto node = writers.extract(identity);  // The new key has the machine's current name.
+  Writer& writer = writers[identity] = node.empty() ? Writer() : std::move(node.mapped());
+  if (is_shared || (is_held && identity.is_anonymous() && identity.is_administrator())) {
+    return writer;
+  }
+  const bool is_change = is_change_of_writer(last_writer, identity);
+  // The clients of a writer that has stayed attached since the volume was shared are current.
+  if (is_change && node.empty() && !is_held) ++writer_change_count;
+  if (is_change || (rules == ClaimRules::kTypedWriters && !identity.is_anonymous())) {
+    last_writer = identity.get_boot_scope();
+  }
+  is_held = true;
+  return writer;
+}
+
+void VolumeClaim::lift_fences(const WriterIdentity& writer) {
+  for (auto& [scope, fence] : fences) {
+    if (scope.contains(writer)) fence.set_is_lifted(true);
+  }
+}
+
+void VolumeClaim::merge_lifted_fences(const std::string& host_name, const WriterSession& writer) {
+  const auto is_of_host = [&](const auto& entry) { return entry.first.host_name == host_name; };
+  const WriterIdentity host{.host_name = host_name};
+  const auto host_fence = fences.find(host);
+  if (std::ranges::any_of(writers, is_of_host) ||
+      (host_fence != fences.end() && !host_fence->second.is_lifted() &&
+       can_block_later_clients(host))) {
+    return;
+  }
+  proto::VolumeAccess::Fence merged;
+  const size_t merged_count = std::erase_if(fences, [&](const auto& entry) {
+    if (!is_of_host(entry) || !entry.second.is_lifted()) return false;
+    merged.set_last_client_id(std::max(merged.last_client_id(), entry.second.last_client_id()));
+    return true;
+  });
+  if (merged_count == 0) return;
+  merged.set_exempt_client_id(writer.first_client_id);
+  merged.set_is_lifted(true);
+  fences[host] = merged;
+}
+
+void VolumeClaim::merge_boot_fences(const WriterIdentity& machine) {
+  std::multimap<ClientId, WriterIdentity> boots;  // By last_client_id.
+  for (const auto& [scope, fence] : fences) {
+    if (scope.boot_id != 0 && !fence.is_lifted() && scope.has_same_machine(machine)) {
+      boots.emplace(fence.last_client_id(), scope);
+    }
+  }
+  for (; boots.size() > kMaxBootFenceCount; boots.erase(boots.begin())) {
+    const auto& [last_client_id, scope] = *boots.begin();
+    const auto [entry, is_new] = fences.try_emplace(scope.get_machine_scope());
+    if (is_new) entry->second.set_is_lifted(true);
+    entry->second.set_last_client_id(std::max(entry->second.last_client_id(), last_client_id));
+    fences.erase(scope);
+  }
+}
+
+}  // namespace pairstore

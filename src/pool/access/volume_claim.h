@@ -1,0 +1,84 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+
+#include "pool/state/volume_catalog.h"
+#include "protocol/writer_identity.h"
+
+namespace pairstore {
+
+// The writers and fences that one volume can have, beyond those that state no machine.
+inline constexpr size_t kMaxWriterCount = 4096;
+// Above this number of fences, the lifted ones of a host are merged when it has no writer.
+inline constexpr size_t kMaxUnmergedFenceCount = 32;
+// Of one machine. Beyond it, the oldest refuses only the clients that its boot had.
+inline constexpr size_t kMaxBootFenceCount = 8;
+
+// The rules by which commands are decided. A replay applies those under which a record was written.
+enum class ClaimRules : uint8_t {
+  kFirstRelease,  // A credential is one writer, and an attach lifts a fence.
+  kNamedWriters,  // Only the administrator has machines, and an unknown address matches any.
+  kTypedWriters,  // Feature level 3.
+};
+
+// A session that writes.
+struct WriterSession {
+  const WriterIdentity& identity;
+  ClientId client_id = 0;
+  ClientId first_client_id = 0;  // Differs from client_id once a session of the client has expired.
+  std::string_view peer_address;  // Empty if it is unknown.
+};
+
+// Requires that the scope of the fence contains the writer.
+inline bool is_fenced_client(const proto::VolumeAccess::Fence& fence, const WriterSession& writer) {
+  return writer.first_client_id <= fence.last_client_id() &&
+         writer.first_client_id != fence.exempt_client_id();
+}
+
+// The writers and fences of one volume. See WriterClaims.
+struct VolumeClaim {
+  struct Writer {
+    absl::btree_set<ClientId> client_ids;
+    std::string peer_address;
+  };
+  using WriterMap = std::map<WriterIdentity, Writer>;
+
+  bool is_shared = false;
+  // False if the volume has no writer, is shared, or has not been written since it was shared.
+  bool is_held = false;
+  WriterMap writers;
+  std::map<WriterIdentity, proto::VolumeAccess::Fence> fences;  // By scope.
+  WriterIdentity last_writer;                                   // Without a socket path.
+  uint64_t writer_change_count = 0;
+
+  void load(const proto::VolumeAccess& access);
+  void save(ClaimRules rules, bool includes_client_ids, proto::VolumeAccess& access) const;
+
+  // compare_writers(), for a holder that may only reserve the claim for a host.
+  static WriterMatch match_holder(ClaimRules rules, const WriterMap::value_type& holder,
+                                  const WriterSession& writer);
+  // True if the holder has no session, and the writer continues it under a more precise identity.
+  static bool is_inherited_by(ClaimRules rules, const WriterMap::value_type& holder,
+                              const WriterSession& writer);
+  // Returns a writer that excludes the session, or null.
+  [[nodiscard]] const WriterIdentity* find_other_holder(ClaimRules rules,
+                                                        const WriterSession& writer) const;
+  [[nodiscard]] Status check_holder(ClaimRules rules, const Volume& volume,
+                                    const WriterSession& writer) const;
+  [[nodiscard]] Status check_fences(const Volume& volume, const WriterSession& writer,
+                                    bool lifts_fence) const;
+  [[nodiscard]] Status check_writer_count(const Volume& volume, const WriterIdentity& writer) const;
+
+  Writer& insert_writer(ClaimRules rules, const WriterIdentity& identity);
+  // Lifts the fences whose scopes contain the writer.
+  void lift_fences(const WriterIdentity& writer);
+  // Replaces the host's lifted fences by one that covers all its earlier clients except writer.
+  // Does nothing while one of those may be attached.
+  void merge_lifted_fences(const std::string& host_name, const WriterSession& writer);
+  // Enforces kMaxBootFenceCount.
+  void merge_boot_fences(const WriterIdentity& machine);
+};
+
+}  // namespace pairstore

@@ -1,0 +1,138 @@
+#include "pool/requests/writer_arbiter.h"
+
+#include "config/units.h"
+#include "protocol/writer_name.h"
+
+namespace pairstore {
+namespace {
+
+// For one writer and volume.
+constexpr Duration kRefusalEventInterval = std::chrono::minutes(1);
+constexpr size_t kMaxRefusalEventsPerInterval = 64;
+constexpr size_t kMaxPeerAddressSize = 64;
+
+}  // namespace
+
+WriterArbiter::WriterArbiter(PoolLocator pool, const PoolState& state, const HostSessions& sessions,
+                             JournalWriter& writer, const Logger& logger)
+    : pool_(pool),
+      state_(state),
+      access_(state.get_access()),
+      sessions_(sessions),
+      writer_(writer),
+      logger_(logger.make_event_logger("writer")) {}
+
+Result<bool> WriterArbiter::arbitrate_claim(ClientId client_id, VolumeId volume_id) {
+  const HostSessionTable& table = state_.get_sessions();
+  const Volume* volume = state_.get_catalog().find_by_id(volume_id);
+  if (volume == nullptr || volume->name().empty() ||
+      !access_.get_claims().is_new_writer(volume_id, client_id) ||
+      !access_.check_mapping(table.get_owner(client_id).credential_id, volume_id,
+                             /*is_write=*/true)) {
+    return false;
+  }
+  const WriterSession session = access_.get_writer(client_id);
+  const std::vector<WriterIdentity> holders =
+      access_.get_claims().list_other_boots(*volume, session);
+  if (holders.empty()) {
+    report_refusal(*volume, session);
+    return false;
+  }
+  const TimePoint last_activity = find_last_activity(volume_id, holders);
+  const Duration timeout = get_replacement_timeout();
+  if (sessions_.get_session_time() - last_activity > timeout) {
+    logger_.log_warning(
+        "{} takes volume '{}' from {}, which has been unreachable for {} and is fenced",
+        format_scope_name(session.identity), volume->name(), format_scope_name(holders.front()),
+        format_duration(timeout));
+    proto::WriterRecord record;
+    record.set_client_id(client_id);
+    record.set_replace_boot_volume_id(volume_id);
+    append_record(record);
+    return true;
+  }
+  // A released client states no boot, and would not retry.
+  if (last_activity > table.get_first_activity(client_id) || session.identity.boot_id == 0 ||
+      access_.get_claims().is_shared(volume_id)) {
+    report_refusal(*volume, session);
+    return false;
+  }
+  return make_error(ErrorCode::kClaimPending,
+                    "volume '{}' is held by {}, which may be an earlier boot of this machine; try "
+                    "again once that has been unreachable for {}",
+                    volume->name(), format_scope_name(holders.front()), format_duration(timeout));
+}
+
+void WriterArbiter::record_ending_sessions(const proto::Command& command, ClientId client_id) {
+  const HostSessionTable& table = state_.get_sessions();
+  const auto record_end = [&](ClientId ended_id) {
+    for (const VolumeId volume_id : access_.get_claims().list_session_volumes(ended_id)) {
+      TimePoint& time = ended_session_activity_[volume_id];
+      time = std::max(time, table.get_last_activity(ended_id));
+    }
+  };
+  if (command.has_close_session()) record_end(client_id);
+  if (!command.has_fence_earlier_sessions()) return;
+  for (const ClientId other_id : table.list_sessions(table.get_owner(client_id).credential_id)) {
+    if (table.get_instance_name(other_id) == table.get_instance_name(client_id))
+      record_end(other_id);
+  }
+}
+
+void WriterArbiter::record_peer_address(ClientId client_id, std::string_view peer_address) {
+  if (peer_address.empty() || peer_address.size() > kMaxPeerAddressSize ||
+      !writer_.has_feature_level(kThirdFeatureLevel) ||
+      access_.get_writer_sessions().get_session(client_id).peer_address == peer_address ||
+      !state_.get_sessions().check_session(client_id) || sessions_.is_paused() ||
+      !writer_.has_space(0)) {
+    return;
+  }
+  proto::WriterRecord record;
+  record.set_client_id(client_id);
+  record.set_peer_address(std::string(peer_address));
+  append_record(record);
+}
+
+Duration WriterArbiter::get_replacement_timeout() const {
+  return kHostTimeoutsBeforeBootReplacement * pool_.get_settings().detection.host_timeout;
+}
+
+TimePoint WriterArbiter::find_last_activity(VolumeId volume_id,
+                                            std::span<const WriterIdentity> holders) const {
+  const auto ended = ended_session_activity_.find(volume_id);
+  TimePoint time = ended == ended_session_activity_.end() ? TimePoint() : ended->second;
+  for (const WriterIdentity& holder : holders) {
+    const VolumeClaim::Writer& entry = access_.get_claims().get_claim(volume_id).writers.at(holder);
+    for (const auto& [client_id, session] : access_.get_writer_sessions().get_sessions()) {
+      if (entry.client_ids.contains(client_id) ||
+          (holder.boot_id != 0 && holder.get_boot_scope().contains(session.identity))) {
+        time = std::max(time, state_.get_sessions().get_last_activity(client_id));
+      }
+    }
+  }
+  return time;
+}
+
+void WriterArbiter::report_refusal(const Volume& volume, const WriterSession& session) {
+  const WriterClaims& claims = access_.get_claims();
+  const WriterIdentity* holder =
+      claims.get_claim(volume.id()).find_other_holder(claims.get_rules(), session);
+  if (holder == nullptr) return;
+  const TimePoint now = sessions_.get_session_time();
+  std::erase_if(refusal_event_times_,
+                [now](const auto& entry) { return now - entry.second > kRefusalEventInterval; });
+  if (refusal_event_times_.size() < kMaxRefusalEventsPerInterval &&
+      refusal_event_times_.try_emplace({volume.id(), session.identity}, now).second) {
+    logger_.log_warning("refused {} as a second writer of volume '{}', which {} holds",
+                        format_scope_name(session.identity), volume.name(),
+                        format_scope_name(*holder));
+  }
+}
+
+void WriterArbiter::append_record(const proto::WriterRecord& record) {
+  proto::JournalCommand command;
+  *command.mutable_writer_record() = record;
+  PAIRSTORE_CHECK(writer_.append_command({}, command));
+}
+
+}  // namespace pairstore

@@ -1,0 +1,98 @@
+#include "protocol/writer_identity.h"
+
+#include <algorithm>
+
+#include "protocol/principal.h"
+
+namespace pairstore {
+
+WriterIdentity WriterIdentity::get_boot_scope() const {
+  WriterIdentity scope = *this;
+  scope.socket_path.clear();
+  return scope;
+}
+
+WriterIdentity WriterIdentity::get_gateway_scope() const {
+  WriterIdentity scope = *this;
+  scope.boot_id = 0;
+  return scope;
+}
+
+WriterIdentity WriterIdentity::get_machine_scope() const {
+  return get_boot_scope().get_gateway_scope();
+}
+
+bool WriterIdentity::has_same_machine(const WriterIdentity& other) const {
+  const bool has_same_id = machine_id != 0 && other.machine_id != 0
+                               ? machine_id == other.machine_id
+                               : origin_digest != 0 && origin_digest == other.origin_digest;
+  return has_same_id && host_name == other.host_name;
+}
+
+bool WriterIdentity::contains(const WriterIdentity& writer) const {
+  if (is_anonymous()) return host_name == writer.host_name;
+  return (boot_id == 0 || boot_id == writer.boot_id) && has_same_machine(writer) &&
+         (!is_gateway() || socket_path == writer.socket_path);
+}
+
+WriterMatch compare_writers(const WriterIdentity& holder, std::string_view holder_address,
+                            const WriterIdentity& writer, std::string_view writer_address) {
+  using enum WriterMatch;
+  if (holder.host_name != writer.host_name) return kOtherMachine;
+  const bool has_addresses = !holder_address.empty() && !writer_address.empty();
+  if (holder.has_same_machine(writer)) {
+    const bool has_other_boot = holder.boot_id != 0 && writer.boot_id != 0
+                                    ? holder.boot_id != writer.boot_id
+                                    : has_addresses && holder_address != writer_address;
+    return has_other_boot ? kOtherBoot : kSameBoot;
+  }
+  if (!holder.is_anonymous() && !writer.is_anonymous() && holder.is_stock() == writer.is_stock()) {
+    return kOtherMachine;
+  }
+  if (has_addresses && holder_address == writer_address) return kSameBoot;
+  // A host file is meant for one machine, and the cluster file is not.
+  return !holder.is_administrator() || (holder.is_anonymous() && holder_address.empty())
+             ? kOtherBoot
+             : kOtherMachine;
+}
+
+uint64_t derive_writer_id(std::string_view text) {
+  const Bytes digest = compute_hmac_sha256(text, view_as_bytes("pairstore writer identity"));
+  ByteSpan input = digest;
+  return std::max(*consume_struct<uint64_t>(input), kStockMachineId + 1);
+}
+
+WriterIdentity make_stock_identity(std::string host_name, std::string_view host_identifier) {
+  return {.host_name = std::move(host_name),
+          .machine_name = "nvme",
+          .machine_id = kStockMachineId,
+          .boot_id = host_identifier.empty() ? 0 : derive_writer_id(host_identifier)};
+}
+
+bool has_writer_identities(const proto::VolumeAccess& access) {
+  const auto has_identity = [](const auto& entry) { return entry.has_identity(); };
+  return access.has_last_writer() || std::ranges::any_of(access.writers(), has_identity) ||
+         std::ranges::any_of(access.fences(), has_identity);
+}
+
+proto::WriterIdentity encode_writer_identity(const WriterIdentity& identity) {
+  proto::WriterIdentity message;
+  message.set_host_name(identity.host_name);
+  message.set_machine_name(identity.machine_name);
+  message.set_machine_id(identity.machine_id);
+  message.set_origin_digest(identity.origin_digest);
+  message.set_boot_id(identity.boot_id);
+  message.set_socket_path(identity.socket_path);
+  return message;
+}
+
+WriterIdentity decode_writer_identity(const proto::WriterIdentity& message) {
+  return {.host_name = message.host_name(),
+          .machine_name = message.machine_name(),
+          .machine_id = message.machine_id(),
+          .origin_digest = message.origin_digest(),
+          .boot_id = message.boot_id(),
+          .socket_path = message.socket_path()};
+}
+
+}  // namespace pairstore

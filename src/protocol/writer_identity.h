@@ -1,0 +1,79 @@
+// Who writes a volume. docs/security.md states the rules.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <tuple>
+
+#include "config/principal.h"
+#include "protocol/access.pb.h"
+
+namespace pairstore {
+
+// The machine of every NVMe initiator. Its NQN, which the credential stands for, identifies it.
+inline constexpr uint64_t kStockMachineId = 1;
+
+// A field is empty or 0 if the client has not stated it. In the scope of a fence, such a field
+// matches every value.
+struct WriterIdentity {
+  std::string host_name;  // Of the credential.
+  // For display. Without a machine_id, this is the machine part of a released client's origin.
+  std::string machine_name;
+  uint64_t machine_id = 0;
+  // Of the origin that a released client states on this machine. See writer_name.h.
+  uint64_t origin_digest = 0;
+  uint64_t boot_id = 0;
+  std::string socket_path;  // Of a gateway, with C escapes.
+
+  [[nodiscard]] bool is_administrator() const { return host_name == kAdministratorHostName; }
+  [[nodiscard]] bool is_anonymous() const { return machine_name.empty(); }
+  [[nodiscard]] bool is_stock() const { return machine_id == kStockMachineId; }
+  [[nodiscard]] bool is_gateway() const { return !socket_path.empty(); }
+
+  // These return scopes: every gateway of this boot, and every boot of this gateway or machine.
+  [[nodiscard]] WriterIdentity get_boot_scope() const;
+  [[nodiscard]] WriterIdentity get_gateway_scope() const;
+  [[nodiscard]] WriterIdentity get_machine_scope() const;
+
+  // False if either is anonymous.
+  [[nodiscard]] bool has_same_machine(const WriterIdentity& other) const;
+  // True if writer is in this scope.
+  [[nodiscard]] bool contains(const WriterIdentity& writer) const;
+
+  // A machine with an ID keeps its identity when it is renamed.
+  [[nodiscard]] auto get_key() const {
+    return std::tuple<std::string_view, uint64_t, std::string_view, uint64_t, std::string_view>(
+        host_name, machine_id, machine_id == 0 ? std::string_view(machine_name) : "", boot_id,
+        socket_path);
+  }
+  bool operator==(const WriterIdentity& other) const { return get_key() == other.get_key(); }
+  auto operator<=>(const WriterIdentity& other) const { return get_key() <=> other.get_key(); }
+};
+
+enum class WriterMatch : uint8_t {
+  kSameBoot,
+  // Possibly the holder's machine after a reboot, and possibly its clone.
+  kOtherBoot,
+  kOtherMachine,
+};
+
+// The one rule for whether two writers run on one kernel. Their IP addresses, which are empty if
+// unknown, stand in for the fields that a released client does not state.
+WriterMatch compare_writers(const WriterIdentity& holder, std::string_view holder_address,
+                            const WriterIdentity& writer, std::string_view writer_address);
+
+// Returns a value other than 0 and kStockMachineId that is specific to pairstore and does not
+// reveal text, as machine-id(5) prescribes for the machine ID.
+uint64_t derive_writer_id(std::string_view text);
+
+// Returns the identity of an NVMe initiator, given its Host Identifier. An empty one gives the
+// scope of all initiators of the host.
+WriterIdentity make_stock_identity(std::string host_name, std::string_view host_identifier);
+
+// True if a pool needs feature level 3 to store access.
+bool has_writer_identities(const proto::VolumeAccess& access);
+
+proto::WriterIdentity encode_writer_identity(const WriterIdentity& identity);
+WriterIdentity decode_writer_identity(const proto::WriterIdentity& message);
+
+}  // namespace pairstore
