@@ -76,8 +76,8 @@ def test_released_gateway_cannot_write_a_recreated_pool(unstarted_cluster, creat
     cluster = unstarted_cluster.start(**SIZES)
     cluster.create_volume("old", size="1M")
     released_file = cluster.directory / "released.toml"
-    released_file.write_text(re.sub(r"(?m)^((uuid|sync|preallocate) = .*|\[(shelf|journal)\])\n", "",
-                                    cluster.config_path.read_text()))
+    new_keys = r"(?m)^((uuid|sync|preallocate) = .*|\[(shelf|journal)\])\n"
+    released_file.write_text(re.sub(new_keys, "", cluster.config_path.read_text()))
     released = dataclasses.replace(make_release_view(cluster, FIRST_RELEASE),
                                    host_file=released_file)
     with Gateway(released, ["old"]) as gateway:
