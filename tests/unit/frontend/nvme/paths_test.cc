@@ -119,6 +119,25 @@ TEST_F(HostPathsTest, PoolFollowsAStalledHostOnlyIfNoOtherHostLosesItsPath) {
   EXPECT_EQ(cluster_.find_owner(), 1);
 }
 
+// Just after a handover, the path table can still list the host whose disconnect allowed it. The
+// parameter is the phase of the disconnect within a heartbeat interval, in milliseconds.
+class HandoverAfterDisconnectTest : public HostPathsTest,
+                                    public testing::WithParamInterface<int> {};
+
+TEST_P(HandoverAfterDisconnectTest, NewOwnerKeepsThePool) {
+  Path path = connect_path(0);
+  world_.run_for(seconds(20) + std::chrono::milliseconds(GetParam()));
+  shut_down_path(path);
+  for (int attempt_count = 1; !request_handover().empty(); ++attempt_count) {
+    ASSERT_LT(attempt_count, 1000);
+    world_.run_for(std::chrono::milliseconds(1));
+  }
+  world_.run_for(seconds(5));
+  EXPECT_EQ(cluster_.find_owner(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, HandoverAfterDisconnectTest, testing::Range(0, 100, 10));
+
 TEST_F(HostPathsTest, OneHostThatReconnectsToTheOwnerDoesNotMoveThePool) {
   const ConnectOptions beta = add_second_host();
   const std::array other_paths{connect_path(0, beta), connect_path(1, beta), connect_path(1)};
