@@ -83,7 +83,7 @@ Task<Status> Ownership::limit_wait_for_disks(Task<Status> task, Duration timeout
 
 // A shelf counts as unavailable if one of its data disks has failed, or is not the checkpoint's.
 std::vector<std::string> Ownership::list_unavailable_shelves() {
-  const auto records = stripes::decode_disk_records(mailbox_.get_record().store_root());
+  const auto records = stripes::extract_array_state(mailbox_.get_record().store_root()).disks;
   std::bitset<kShelfCount> changed_shelves;
   for (size_t disk_index = 0; disk_index < records.size(); ++disk_index) {
     const DiskAddress address = stripes::get_disk_address(disk_index);

@@ -15,8 +15,9 @@ enum class Durability : uint8_t {
 };
 
 enum class DiskAllocation : uint8_t {
-  kSparse,    // A write fails if the file system is full.
-  kReserved,  // The file system reserves space for the whole file.
+  kSparse,         // A write fails if the file system is full.
+  kReserved,       // The file system reserves space for the whole file.
+  kReservedFirst,  // The same, and empty disk files beside it need not fit too.
 };
 
 // A file that backs a disk. Offsets and lengths are multiples of kBlockSize. Concurrent operations
@@ -42,6 +43,11 @@ class DiskFile {
     if (size_bytes <= get_size()) return {};
     return make_error(ErrorCode::kIoError, "a disk of {} bytes cannot grow to {} bytes", get_size(),
                       size_bytes);
+  }
+  // Discards all but the first size_bytes. Blocks, and requires that no operation is outstanding.
+  virtual Status truncate(uint64_t size_bytes) {
+    return make_error(ErrorCode::kIoError, "a disk of {} bytes cannot shrink to {} bytes",
+                      get_size(), size_bytes);
   }
   // Fails if the file has been removed, replaced or truncated since it was opened.
   [[nodiscard]] virtual Status check_intact() const { return {}; }

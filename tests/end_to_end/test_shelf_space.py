@@ -1,6 +1,7 @@
 """Shelves whose file systems are smaller than their disks."""
 
 import dataclasses
+import json
 import random
 
 import nbd
@@ -50,6 +51,26 @@ def test_released_shelves_with_overcommitted_disks_keep_working(cluster, namespa
     wait_for_redundancy(cluster)
     assert "add space" in cluster.run("disk", "grow", expected_status=1).stderr
     fill_volume(cluster, "db", CONTENTS)
+    wait_for_redundancy(cluster)
+    cluster.run_dev("kill", SHELVES[1])
+    assert has_contents(cluster, "db", CONTENTS)
+
+
+def test_shelf_that_is_sized_for_the_first_release_can_be_replaced(cluster, namespace):
+    released = dataclasses.replace(cluster, binary=build_release("0.1.0") / "pairstore")
+    released.start(**SIZES)
+    fill_volume(released, released.create_volume("db", size="8M"), CONTENTS)
+    disk_size = json.loads(released.run("disk", "list", "--json").stdout)["disks"][0]["size_bytes"]
+    released.stop()
+    # An empty file system with room for the four data disks, the journal's size and 10% more.
+    namespace.run("mount", "-t", "tmpfs", "-o", f"size={(4 * disk_size + 8 * 2**20) * 11 // 10}",
+                  "tmpfs", str(cluster.directory / SHELVES[0]), input_text="")
+    cluster.run_dev("up")
+    wait_for_redundancy(cluster)
+    disk = f"{SHELVES[0]}/{POOL}-data0"
+    cluster.run("disk", "fail", disk)
+    namespace.run("rm", str(cluster.directory / f"{disk}.disk"), input_text="")
+    cluster.run("disk", "replace", disk)
     wait_for_redundancy(cluster)
     cluster.run_dev("kill", SHELVES[1])
     assert has_contents(cluster, "db", CONTENTS)

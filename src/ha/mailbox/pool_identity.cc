@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/frame.h"
-#include "protocol/log_store.pb.h"
 #include "store/stripes/array_state.h"
 
 namespace pairstore {
@@ -112,11 +111,11 @@ proto::ShelfIdentity make_shelf_identity(const proto::MailboxRecord& record, siz
   for (int index = 0; index < record.log_disk_ids_size(); ++index) {
     add_disk(index, record.log_disk_ids(index));
   }
-  const auto root = parse_message<proto::StoreRoot>(view_as_bytes(record.store_root()));
-  const auto array_state = stripes::decode_array_state(root ? root->array_state() : "");
-  for (size_t index = 0; array_state && index < array_state->disks.size(); ++index) {
-    add_disk(index, array_state->disks[index].disk_id);
+  const stripes::ArrayState array_state = stripes::extract_array_state(record.store_root());
+  for (size_t index = 0; index < array_state.disks.size(); ++index) {
+    add_disk(index, array_state.disks[index].disk_id);
   }
+  identity.set_data_disk_size_bytes(array_state.geometry.get_disk_size());
   return identity;
 }
 

@@ -2,22 +2,18 @@
 
 #include <fcntl.h>
 #include <linux/fs.h>
-#include <linux/magic.h>
 #include <sys/ioctl.h>
-#include <sys/vfs.h>
 
 #include <array>
 #include <atomic>
 #include <csignal>
 
+#include "runtime/linux/disk_space.h"
 #include "runtime/linux/errno_error.h"
+#include "runtime/linux/file_allocation.h"
 
 namespace pairstore {
 namespace {
-
-// Btrfs, NILFS, ZFS and bcachefs. A snapshot makes even a NOCOW file of Btrfs copy-on-write again.
-constexpr auto kCopyOnWriteFileSystemTypes =
-    std::to_array<uint32_t>({BTRFS_SUPER_MAGIC, NILFS_SUPER_MAGIC, 0x2FC12FC1, 0xCA451A4E});
 
 // A pair has at most 1,024 pools. A mapping without an element gets the default action.
 // NOLINTNEXTLINE(*-avoid-non-const-global-variables): a signal handler has no other context.
@@ -51,25 +47,13 @@ void request_overwrites_in_place(const FileDescriptor& file) {
 
 Status allocate_mapped_range(const FileDescriptor& file, const std::string& path, uint64_t offset,
                              size_t length) {
-  struct statfs file_system{};
-  if (fstatfs(file.get(), &file_system) != 0) return make_errno_error("inspect", path);
-  const bool is_copy_on_write = std::ranges::count(kCopyOnWriteFileSystemTypes,
-                                                   static_cast<uint32_t>(file_system.f_type)) > 0;
-  if (is_copy_on_write) request_overwrites_in_place(file);
-
-  // The second mode gives a reflinked copy on XFS blocks of its own.
-  for (const int mode : {0, FALLOC_FL_UNSHARE_RANGE}) {
-    if (fallocate(file.get(), mode, static_cast<off_t>(offset), static_cast<off_t>(length)) == 0) {
-      continue;
-    }
-    const int error_number = errno;
-    if (mode != 0 && error_number != ENOSPC && error_number != EDQUOT) continue;
+  if (is_copy_on_write(file)) request_overwrites_in_place(file);
+  if (const int error_number = allocate_file_range(file, 0, offset, length); error_number != 0) {
     return make_errno_error(fmt::format("allocate {} bytes in", length), path, error_number);
   }
-  if (!is_copy_on_write) return {};
+  if (!is_copy_on_write(file)) return {};
 
-  if (fstatfs(file.get(), &file_system) != 0) return make_errno_error("inspect", path);
-  const uint64_t free_bytes = file_system.f_bavail * static_cast<uint64_t>(file_system.f_bsize);
+  const uint64_t free_bytes = measure_free_bytes(path);
   const off_t file_size = lseek(file.get(), 0, SEEK_END);
   if (std::cmp_greater_equal(free_bytes, file_size)) return {};
   return make_error(ErrorCode::kNoSpace,

@@ -102,17 +102,15 @@ class UringDiskFile final : public DiskFile, private EventSource {
 
   Status extend(uint64_t size_bytes, DiskAllocation allocation) override {
     if (Status status = check_intact(); !status) return status;
-    const int descriptor = file_.descriptor.get();
-    const auto new_size = static_cast<off_t>(std::max(size_bytes, file_.size_bytes));
-    if (allocation == DiskAllocation::kReserved) {
-      if (Status status = reserve_disk_space(file_, new_size); !status) return status;
+    const uint64_t new_size = std::max(size_bytes, file_.size_bytes);
+    if (allocation != DiskAllocation::kSparse) {
+      if (Status status = reserve_disk_space(file_, new_size, allocation); !status) return status;
     }
-    if (size_bytes <= file_.size_bytes) return {};
-    if (ftruncate(descriptor, new_size) != 0 || fsync(descriptor) != 0) {
-      return make_errno_error("extend", file_.path);
-    }
-    file_.size_bytes = size_bytes;
-    return {};
+    return size_bytes <= file_.size_bytes ? Status() : set_size(size_bytes);
+  }
+
+  Status truncate(uint64_t size_bytes) override {
+    return size_bytes >= file_.size_bytes ? Status() : set_size(size_bytes);
   }
 
   [[nodiscard]] Status check_intact() const override {
@@ -120,6 +118,15 @@ class UringDiskFile final : public DiskFile, private EventSource {
   }
 
  private:
+  Status set_size(uint64_t size_bytes) {
+    const int descriptor = file_.descriptor.get();
+    if (ftruncate(descriptor, static_cast<off_t>(size_bytes)) != 0 || fsync(descriptor) != 0) {
+      return make_errno_error("set the size of", file_.path);
+    }
+    file_.size_bytes = size_bytes;
+    return {};
+  }
+
   Operation& queue_operation(OperationType type, uint64_t offset, size_t length) {
     PAIRSTORE_CHECK(offset % kBlockSize == 0);
     PAIRSTORE_CHECK(length % kBlockSize == 0);

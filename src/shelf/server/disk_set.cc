@@ -11,6 +11,9 @@ constexpr size_t kMaxReservationSize = 1024;
 
 ShelfDiskConfig make_disk_config(const PoolLocator& pool, size_t shelf_index, uint32_t disk_index) {
   const ShelfConfig& shelf = pool.get_pair().shelves[shelf_index];
+  // Data disks that do not fit may shrink after a reservation, which needs the other two disks.
+  const DiskAllocation reserved_allocation =
+      disk_index < kFirstDataDiskIndex ? DiskAllocation::kReservedFirst : DiskAllocation::kReserved;
   const auto make_config = [&](std::string_view role, uint64_t size_bytes) {
     return ShelfDiskConfig{
         .path = fmt::format("{}/{}-{}.disk", shelf.directory, pool.get_pool().name, role),
@@ -18,8 +21,8 @@ ShelfDiskConfig make_disk_config(const PoolLocator& pool, size_t shelf_index, ui
         .shelf_name = shelf.name,
         .disk_index = disk_index,
         .size_bytes = size_bytes,
-        .allocation = pool.get_settings().shelf.preallocate ? DiskAllocation::kReserved
-                                                            : DiskAllocation::kSparse,
+        .allocation =
+            pool.get_settings().shelf.preallocate ? reserved_allocation : DiskAllocation::kSparse,
         .stall_timeout = pool.get_settings().detection.shelf_timeout};
   };
   if (disk_index == kMailboxDiskIndex) return make_config("mailbox", kMailboxDiskSize);
@@ -103,6 +106,15 @@ Task<> DiskSet::load_labels() {
     if (disk.get() != &get_mailbox_disk()) record_probe("shelf.epoch_from_other_label");
     reservation_ = disk->get_label().reservation();
     session_token_.reset();
+  }
+}
+
+// New disks include the parity reserve, for which a shelf that was sized for 0.1.0 has no room.
+Task<> DiskSet::shrink_unallocated_disks() {
+  const auto data_disks = std::span(disks_).subspan(kFirstDataDiskIndex);
+  for (const auto& disk : data_disks) disk->shrink_if_unallocated(identity_.data_disk_size_bytes());
+  for (const auto& disk : data_disks) {
+    if (disk->is_empty_without_space()) co_await disk->load_label();
   }
 }
 
@@ -193,6 +205,7 @@ Task<Result<proto::ShelfState>> DiskSet::reserve_disks(proto::Reservation reserv
   is_accepted_ = true;
   reservation_ = std::move(reservation);
   session_token_.reset();  // From here on no I/O is admitted.
+  co_await shrink_unallocated_disks();
   check_memberships();
   ShelfDisk& log_disk = *disks_[kLogDiskIndex];
   if (log_disk.get_status()) log_disk.allocate_space();
@@ -281,6 +294,7 @@ Task<Result<proto::ShelfState>> DiskSet::install_disk(uint32_t disk_index,
       make_disk(config, runtime_.open_disk_file(config.path, kDiskLabelSize + config.size_bytes));
   ShelfDisk& disk = *disks_[disk_index];
   co_await disk.load_label();
+  co_await shrink_unallocated_disks();
   disk.set_membership_status(check_membership(disk));
   co_await disk.assign_new_id();
   if (disk.get_status() && disk.get_size() < min_size_bytes) {

@@ -68,6 +68,7 @@ class DiskSet {
   void check_memberships();
   Task<> write_reservation(ShelfDisk& disk);
   Task<> load_labels();
+  Task<> shrink_unallocated_disks();
   Task<Status> load_record();
 
   Runtime& runtime_;

@@ -23,6 +23,7 @@ class MonitoredDiskFile final : public DiskFile {
   Status extend(uint64_t size_bytes, DiskAllocation allocation) override {
     return file_->extend(size_bytes, allocation);
   }
+  Status truncate(uint64_t size_bytes) override { return file_->truncate(size_bytes); }
   [[nodiscard]] Status check_intact() const override { return file_->check_intact(); }
 
   void clear_write_failure() { write_status_ = {}; }

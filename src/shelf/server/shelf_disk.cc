@@ -38,6 +38,7 @@ ShelfDisk::ShelfDisk(Runtime& runtime, ShelfDiskConfig config,
 Task<> ShelfDisk::load_label() {
   const bool is_rejected = !status_ && status_.error().code == ErrorCode::kCorruption;
   if (!file_ || is_rejected || is_label_loaded()) co_return;
+  is_empty_without_space_ = false;
   Status status = co_await read_or_create_label();
   set_status(std::move(status));
 }
@@ -71,6 +72,7 @@ Task<Status> ShelfDisk::read_or_create_label() {
 Task<Status> ShelfDisk::create_label() {
   record_probe("shelf.empty_disk_labelled");
   const Status status = file_->extend(kDiskLabelSize + config_.size_bytes, config_.allocation);
+  is_empty_without_space_ = !status && status.error().code == ErrorCode::kNoSpace;
   if (!status) co_return status;
   if (config_.disk_index == kLogDiskIndex) allocate_space();
   proto::DiskLabel label;
@@ -129,6 +131,13 @@ Task<Status> ShelfDisk::grow(uint64_t size_bytes) {
   };
   co_await write_label(set_size);
   co_return get_status();
+}
+
+void ShelfDisk::shrink_if_unallocated(uint64_t size_bytes) {
+  if (!is_empty_without_space_ || size_bytes < kEmptyCheckSize || size_bytes > config_.size_bytes)
+    return;
+  size_bytes = align_up(size_bytes, kBlockSize);
+  if (file_->truncate(kDiskLabelSize + size_bytes)) config_.size_bytes = size_bytes;
 }
 
 Task<Result<uint64_t>> ShelfDisk::write_marker(LabelChange change) {

@@ -43,6 +43,9 @@ class ShelfDisk {
   Task<> assign_new_id();
   // Extends the disk unless it has size_bytes already. Requires a working disk.
   Task<Status> grow(uint64_t size_bytes);
+  // Shrinks an empty disk that its file system cannot hold to size_bytes, and has no effect on any
+  // other. The next load_label() allocates it.
+  void shrink_if_unallocated(uint64_t size_bytes);
   // Unless status is a success, the disk counts as failed until the next call.
   void set_membership_status(Status status);
   // Starts to check that the file is still the one that was opened and written.
@@ -69,6 +72,7 @@ class ShelfDisk {
   [[nodiscard]] const ShelfDiskConfig& get_config() const { return config_; }
   [[nodiscard]] uint64_t get_size() const;
   [[nodiscard]] bool is_label_loaded() const { return label_.disk_id() != 0; }
+  [[nodiscard]] bool is_empty_without_space() const { return is_empty_without_space_; }
   // Empty until the label is loaded.
   [[nodiscard]] const proto::DiskLabel& get_label() const { return label_; }
   // Adds the path and the operator's next step to a problem with the file's content.
@@ -98,6 +102,7 @@ class ShelfDisk {
   Status status_;
   Status membership_status_;
   bool is_space_allocated_ = false;
+  bool is_empty_without_space_ = false;  // As of the last attempt to load the label.
   bool is_updating_label_ = false;
   size_t label_update_count_ = 0;  // Running and waiting.
   Condition label_condition_;

@@ -46,9 +46,9 @@ Result<ArrayState> decode_array_state(std::string_view encoded) {
   return state;
 }
 
-std::vector<DiskRecord> decode_disk_records(std::string_view store_root) {
+ArrayState extract_array_state(std::string_view store_root) {
   const auto root = parse_message<proto::StoreRoot>(view_as_bytes(store_root));
-  return decode_array_state(root ? root->array_state() : "").value_or(ArrayState()).disks;
+  return decode_array_state(root ? root->array_state() : "").value_or(ArrayState());
 }
 
 }  // namespace pairstore::stripes

@@ -15,7 +15,7 @@ struct ArrayState {
 std::string encode_array_state(const ArrayState& state);
 // Reads every format version.
 Result<ArrayState> decode_array_state(std::string_view encoded);
-// Returns the disks of a store's root, by disk index. Returns none if the root is malformed.
-std::vector<DiskRecord> decode_disk_records(std::string_view store_root);
+// Returns the state in a store's root, or an empty one if the root is empty or malformed.
+ArrayState extract_array_state(std::string_view store_root);
 
 }  // namespace pairstore::stripes
