@@ -9,7 +9,7 @@ from typing import Callable
 import pytest
 
 from harness.bench_process import BenchProcess
-from harness.cluster import REPOSITORY_ROOT, Cluster
+from harness.cluster import BUILD_DIRECTORY, REPOSITORY_ROOT, Cluster
 from harness.gateway import Gateway
 
 SHORT_RUN = ("bench", "--duration", "300ms")
@@ -118,3 +118,27 @@ def test_benchmark_script_reports_the_headline_figures(scenario: str, tmp_path: 
     rates = [row for row in json.loads(output)["results"] if row["figure"].endswith("writes/s")]
     assert rates[0]["values"][0] > 0
     assert not list(tmp_path.iterdir())
+
+
+def run_deployed_script(directory: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(
+        [REPOSITORY_ROOT / "bench" / "deployed.py", "survivor", "--json", "--trials=1",
+         "--duration=1", "--capacity=64M", "--journal-size=32M", "--set=shelf.preallocate=false",
+         f"--memory-directory={directory}", *arguments], capture_output=True, text=True)
+
+
+def test_deployed_script_reports_rate_latency_and_cpu(tmp_path: Path) -> None:
+    result = run_deployed_script(tmp_path)
+    assert result.returncode == 0, result.stderr
+    figures = {row["figure"]: row["values"][0] for row in json.loads(result.stdout)["results"]}
+    assert min(figures["writes/s"], figures["read p99 (ms)"], figures["CPU of pair0-b (cores)"]) > 0
+    assert "CPU of pair0-a (cores)" not in figures
+    assert not list(tmp_path.iterdir())
+
+
+def test_deployed_script_fails_if_a_pool_is_not_full(tmp_path: Path) -> None:
+    generator = tmp_path / "partial-generator"
+    generator.write_text(f'#!/bin/sh\nexec "{BUILD_DIRECTORY}/pairstore" "$@" --size=4M\n')
+    generator.chmod(0o755)
+    result = run_deployed_script(tmp_path, f"--load-generator={generator}")
+    assert result.returncode == 1 and "full, expected 70% or more" in result.stderr
