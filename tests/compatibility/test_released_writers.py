@@ -130,7 +130,8 @@ def test_stored_claims_and_fences_keep_their_meaning(unstarted_cluster, released
         assert "attached for writing" in get_attach_error(make_machine(holding_host, "clone"))
         gateway.process.kill()
         gateway.process.wait()
-        with Gateway(upgrade_machine(holder), ["data"], socket_path=gateway.socket_path) as upgraded:
+        holder = upgrade_machine(holder)
+        with Gateway(holder, ["data"], socket_path=gateway.socket_path) as upgraded:
             write_sector(upgraded.connect("data"), "b")
     assert cluster.run_json("volume", "show", "data")["writers"] == []
 
