@@ -145,7 +145,10 @@ class StoreVerifier {
     ownership.append_count_steps(1, steps);
     for (const auto& step : steps) counts.mapped_block_steps[step.volume_index] += step.block_count;
     ownership.update(kNoLayer, 0, 0);
-    if (!family.get_sweep() && !family.needs_recount() &&
+    // Sweeps skip a detached page, and its reattachment starts another one.
+    const bool awaits_sweep = family.get_sweep() || family.needs_recount() ||
+                              map_.ownership_tree.find_detach_serial(chunk.get_key_range()) != 0;
+    if (!awaits_sweep &&
         count_data_blocks(ownership.get_all_versions()) != count_data_blocks(versions)) {
       add_defect(fmt::format("chunk {} of family {} has blocks that no volume reads",
                              chunk.chunk_index, chunk.family_id));

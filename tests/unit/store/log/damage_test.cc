@@ -157,6 +157,21 @@ INSTANTIATE_TEST_SUITE_P(Trees, MapDamageTest,
                                          &BlockMapState::location_tree,
                                          &BlockMapState::dead_block_tree));
 
+using DetachedPageTest = DamageFixture;
+
+TEST_F(DetachedPageTest, VersionsThatAwaitTheReattachmentAreNoDefect) {
+  constexpr BlockRange kRange{1, 0, 900};
+  write_range(kRange);
+  commit_batch({.volume_operations = {{2, 1}}});
+  write_range(kRange);
+  damage_page(store_->get_latest_map().ownership_tree.root.pointer);
+  commit_batch({.volume_operations = {{2, 0}}});
+  ASSERT_TRUE(store_->get_latest_map().ownership_tree.detached);
+  restore_rows();
+  EXPECT_THAT(bed_.run_task(store_->verify_contents()), IsEmpty());
+  expect_no_loss();
+}
+
 // Small pages make the trees deep, so that damage hits every level of each.
 class RandomDamageTest : public DamageFixture, public testing::WithParamInterface<uint64_t> {
  protected:
