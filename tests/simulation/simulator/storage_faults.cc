@@ -49,13 +49,15 @@ Task<> power_off_shelf(Fault fault) {
   fault.get_shelf().power_on();
 }
 
-Task<> power_off_all_shelves(Fault fault) {
-  std::array<Task<>, kShelfCount> outages;
+Task<> inject_on_all_shelves(Task<> (*inject)(Fault), Fault fault) {
+  std::array<Task<>, kShelfCount> faults;
   for (fault.shelf_index = 0; fault.shelf_index < kShelfCount; ++fault.shelf_index) {
-    outages[fault.shelf_index] = power_off_shelf(fault);
+    faults[fault.shelf_index] = inject(fault);
   }
-  for (const Task<>& outage : outages) co_await outage;
+  for (const Task<>& shelf_fault : faults) co_await shelf_fault;
 }
+
+Task<> power_off_all_shelves(Fault fault) { return inject_on_all_shelves(power_off_shelf, fault); }
 
 // The second controller keeps its power unless the DamageBudget allows the loss of both journals.
 Task<> power_off_site(Fault fault) {
@@ -249,6 +251,14 @@ Task<> throttle_shelf(Fault fault) {
   fault.get_shelf().set_data_write_limit(0);
 }
 
+Task<> cap_device_rate(Fault fault) {
+  const DiskConditions conditions{.bytes_per_second =
+                                      fault.context.random.draw_between(kMiB, 4 * kMiB)};
+  return apply_disk_conditions(fault, conditions);
+}
+
+Task<> cap_all_device_rates(Fault fault) { return inject_on_all_shelves(cap_device_rate, fault); }
+
 }  // namespace
 
 std::vector<FaultType> list_storage_faults() {
@@ -270,6 +280,8 @@ std::vector<FaultType> list_storage_faults() {
           {"fail_disk_operations", fail_disk_operations},
           {"fail_data_reads", fail_data_reads, kMultiple},
           {"stall_disks", stall_disks},
+          {"cap_device_rate", cap_device_rate},
+          {"cap_all_device_rates", cap_all_device_rates},
           {"throttle_shelf", throttle_shelf, kMultiple}};
 }
 
