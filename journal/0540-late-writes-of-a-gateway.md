@@ -33,3 +33,10 @@ its client has disconnected and moved on. Cancelled requests are therefore no lo
 
 A client that keeps connections to two gateways and retries a write on the second, as dm-multipath
 does, gives neither a signal. That is not covered.
+
+## After both sessions have expired
+
+The only evidence against a replaced process was its successor's session. A process that was paused
+until that had expired got a new session and wrote. Keeping named sessions for good would fill
+`session.max_count`, at which a new host is refused. The pool keeps 32 bytes for each ended name
+instead. The owner checks them before it journals the new session, so no replay changes.

@@ -1,6 +1,7 @@
 """A write that the network has delayed does not overwrite the data of its sender's successor."""
 
 import contextlib
+import signal
 
 import nbd
 import pytest
@@ -9,6 +10,8 @@ from end_to_end.test_writers import BLOCK_SIZE, make_host, read_block, write_blo
 from harness.cluster import COMMAND_TIMEOUT_SECONDS
 from harness.controller_proxy import ControllerProxy
 from harness.gateway import Gateway
+from harness.hosts import read_audit_records
+from harness.waiting import wait_until
 
 LATE_BLOCK = b"L" * BLOCK_SIZE
 
@@ -77,3 +80,34 @@ def test_running_gateways_of_one_host_keep_writing_while_the_other_attaches(clus
             write_block(second, "x")
             handle.pwrite(character.encode() * BLOCK_SIZE, 0)
             assert read_block(cluster) == character.encode() * BLOCK_SIZE
+
+    def list_actions():
+        return [record["action"] for record in read_audit_records(cluster, "pair0-a")]
+
+    # Each gateway attaches in two sessions. Its connections add no records.
+    wait_until(lambda: list_actions().count("detach data") == 2)
+    assert list_actions().count("attach data") == 4
+
+
+@pytest.mark.cluster_settings({"session.expiry": "2s"})
+def test_paused_gateway_stays_replaced_after_its_successors_session_has_expired(cluster):
+    def wait_for_expiry():
+        cluster.wait_for_pools("pair0-a", session_count=0)
+
+    cluster.create_volume("data")
+    cluster.run_dev("kill", "manager")  # It keeps a session of its own.
+    with Gateway(cluster, ["data"]) as paused:
+        handle = paused.connect("data")
+        handle.pwrite(b"a" * BLOCK_SIZE, 0)
+        paused.process.send_signal(signal.SIGSTOP)
+        cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(LATE_BLOCK)), 0)
+        wait_for_expiry()
+        paused.socket_path.unlink()
+        with Gateway(cluster, ["data"], socket_path=paused.socket_path) as successor:
+            write_block(successor, "b")
+        wait_for_expiry()
+        paused.process.send_signal(signal.SIGCONT)
+        with pytest.raises(nbd.Error):
+            while not handle.aio_command_completed(cookie):
+                handle.poll(-1)
+    assert read_block(cluster) == b"b" * BLOCK_SIZE

@@ -34,13 +34,19 @@ std::string describe_host(const proto::HostRecord& host) {
                      host.credential_id(), format_stock_identity(host));
 }
 
-std::string describe_access_command(const PoolState& state, const proto::AccessCommand& command) {
+std::string describe_access_command(const PoolState& state, const proto::AccessCommand& command,
+                                    ClientId client_id) {
   const std::string& name = command.volume_name();
   switch (command.operation_case()) {
     case proto::AccessCommand::kAttachVolume: {
       const Volume* volume = state.get_catalog().find_by_id(command.attach_volume().volume_id());
       if (volume == nullptr) return "";
       const auto& replaced_names = command.attach_volume().replaced_writer_names();
+      // A gateway repeats its attach for each connection that writes.
+      if (replaced_names.empty() && !command.attach_volume().is_forced() &&
+          !state.get_access().get_claims().is_new_writer(volume->id(), client_id)) {
+        return "";
+      }
       return "attach " + volume->name() +
              (replaced_names.empty()
                   ? ""
@@ -89,7 +95,7 @@ std::string describe_access_change(const PoolState& state, const proto::Command&
     }
     return action;
   }
-  return describe_access_command(state, command.access());
+  return describe_access_command(state, command.access(), client_id);
 }
 
 }  // namespace pairstore

@@ -47,6 +47,7 @@ void HostSessions::open_session(const RequestContext& context, ByteSpan payload)
   if (sessions_.find_client(*request) == 0) {
     Status admission = state_.get_access().check_credential(context.credential_id);
     if (admission) admission = check_identity(*request);
+    if (admission) admission = sessions_.get_history().check_request(*request);
     if (admission) admission = evict_session_if_full(context.credential_id);
     if (!admission) {
       replies_.send_read_reply(context, forward_error(admission),

@@ -18,6 +18,7 @@ constexpr unsigned kClientIdEpochShift = 32;
 
 void HostSessionTable::load(const proto::PoolMetadata& metadata) {
   sessions_.clear();
+  history_.load(metadata);
   last_client_id_ = metadata.last_client_id();
   for (const auto& entry : metadata.sessions()) {
     sessions_[entry.client_id()] = {.owner = {entry.credential_id(), entry.first_client_id()},
@@ -31,6 +32,7 @@ void HostSessionTable::load(const proto::PoolMetadata& metadata) {
 
 void HostSessionTable::save(proto::PoolMetadata& metadata) const {
   metadata.set_last_client_id(last_client_id_);
+  history_.save(metadata);
   for (const auto& [client_id, session] : sessions_) {
     auto& entry = *metadata.add_sessions();
     entry.set_client_id(client_id);
@@ -123,6 +125,17 @@ Status HostSessionTable::open_session(const proto::OpenSession& request, Epoch e
                                 .instance_name = name,
                                 .incarnation = request.incarnation()};
   return {};
+}
+
+void HostSessionTable::close_session(ClientId client_id) {
+  const auto entry = sessions_.extract(client_id);
+  if (entry.empty()) return;
+  const Session& session = entry.mapped();
+  // A session without a request has fenced nothing. Its OpenSession may be a dead process's.
+  if (session.instance_name.empty() || (session.first_unanswered == 0 && session.results.empty()))
+    return;
+  history_.add_session(session.owner.credential_id, session.instance_name, client_id,
+                       session.incarnation);
 }
 
 std::vector<ClientId> HostSessionTable::fence_earlier_sessions(

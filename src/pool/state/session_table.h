@@ -9,6 +9,7 @@
 #include "base/error.h"
 #include "base/types.h"
 #include "config/principal.h"
+#include "pool/state/instance_history.h"
 #include "protocol/pool_state.pb.h"
 
 namespace pairstore {
@@ -47,8 +48,11 @@ class HostSessionTable {
   // Returns the session that request has opened, or 0.
   [[nodiscard]] ClientId find_client(const proto::OpenSession& request) const;
 
+  // The owner checks it before it journals an OpenSession, so a replay does not depend on it.
+  [[nodiscard]] const InstanceHistory& get_history() const { return history_; }
+
   Status open_session(const proto::OpenSession& request, Epoch epoch);
-  void close_session(ClientId client_id) { sessions_.erase(client_id); }
+  void close_session(ClientId client_id);
   // Returns the sessions that it has fenced. is_alias selects those of the same instance that have
   // another instance name.
   std::vector<ClientId> fence_earlier_sessions(
@@ -92,6 +96,7 @@ class HostSessionTable {
   [[nodiscard]] Result<const Session*> find_session(ClientId client_id) const;
 
   std::map<ClientId, Session> sessions_;
+  InstanceHistory history_;
   ClientId last_client_id_ = 0;
 };
 

@@ -71,5 +71,34 @@ TEST(SessionTableTest, ExpiredSessionCannotReopenAfterANewerIncarnation) {
             ErrorCode::kFenced);
 }
 
+TEST(SessionTableTest, RemembersTheNewestIncarnationAfterItsSessionHasEnded) {
+  HostSessionTable table;
+  const auto run_session = [&table](const std::string& name, uint64_t incarnation) {
+    const ClientId client_id = open_session(table, name, incarnation);
+    table.record_result(client_id, 2, 2, ErrorCode::kOk);
+    table.close_session(client_id);
+    return client_id;
+  };
+  const ClientId replaced = run_session("database", 1);
+  const ClientId newest = run_session("database", 2);
+  table.close_session(open_session(table, "database", 3));  // It has sent no request.
+  proto::PoolMetadata metadata;
+  table.save(metadata);
+  HostSessionTable loaded;
+  loaded.load(metadata);
+  const InstanceHistory& history = loaded.get_history();
+  EXPECT_EQ(history.check_request(make_open_request("database", 1, replaced)).error().code,
+            ErrorCode::kFenced);
+  EXPECT_TRUE(history.check_request(make_open_request("database", 2, newest)));
+  EXPECT_TRUE(history.check_request(make_open_request("database", 4)));
+  EXPECT_TRUE(history.check_request(make_open_request("other", 1, replaced)));
+
+  for (size_t index = 0; index < InstanceHistory::kMaxInstanceCount; ++index)
+    run_session(std::to_string(index), 1);
+  metadata.Clear();
+  table.save(metadata);
+  EXPECT_EQ(metadata.ended_sessions_size(), InstanceHistory::kMaxInstanceCount);
+}
+
 }  // namespace
 }  // namespace pairstore
