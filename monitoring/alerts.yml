@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: "A host has no path to {{ $labels.controller }}; see `pairstore host paths`."
 
+      - alert: PairstoreHostFenced
+        expr: max by (job, pair, pool) (pairstore_pool_fences) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A host is fenced from a volume in {{ $labels.pool }}; see `pairstore status`."
+
       - alert: PairstoreWatchdogSilent
         expr: min by (job, pair, node) (pairstore_pool_partner_watchdog_up) == 0
         for: 1m

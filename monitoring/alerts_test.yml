@@ -291,6 +291,21 @@ tests:
               summary: "Parts of volumes in p cannot be read."
       - {alertname: PairstoreDataLost, eval_time: 12m, exp_alerts: []}
 
+  - name: a host stays fenced until an operator lifts the fence
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_fences{pool="p"}
+        values: 0x4 1x4 0x4
+    alert_rule_test:
+      - {alertname: PairstoreHostFenced, eval_time: 5m, exp_alerts: []}
+      - alertname: PairstoreHostFenced
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: p}
+            exp_annotations:
+              summary: "A host is fenced from a volume in p; see `pairstore status`."
+      - {alertname: PairstoreHostFenced, eval_time: 12m, exp_alerts: []}
+
   - name: a scrub finds lost rows
     interval: 1m
     input_series:

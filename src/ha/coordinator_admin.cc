@@ -22,6 +22,18 @@ proto::PoolStatus::ShelfState get_shelf_state(const ShelfReservation& reservatio
 
 std::string get_message(const Status& status) { return status ? "" : status.error().message; }
 
+constexpr int kMaxListedFenceCount = 16;
+
+void add_fences(const std::set<FencedWriter>& fences, proto::PoolStatus& status) {
+  status.set_fence_count(fences.size());
+  for (const FencedWriter& fence : fences) {
+    if (status.fences_size() == kMaxListedFenceCount) break;
+    proto::PoolStatus::Fence& entry = *status.add_fences();
+    entry.set_volume_name(fence.volume_name);
+    entry.set_writer_name(fence.writer_name);
+  }
+}
+
 }  // namespace
 
 proto::PoolStatus Coordinator::get_status() const {
@@ -74,6 +86,7 @@ proto::PoolStatus Coordinator::get_status() const {
   for (const std::string& name : ownership_->get_server().list_yielding_volumes()) {
     status.add_yielding_volume_names(name);
   }
+  add_fences(list_fenced_writers(node_.replica.state), status);
   status.set_degraded_bytes(usage.degraded_bytes);
   status.set_checkpoint_obstacle(ownership_->get_checkpoint_obstacle());
   if (const auto disks = get_disk_manager()) {

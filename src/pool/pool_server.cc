@@ -33,6 +33,8 @@ PoolServer::PoolServer(Dependencies dependencies)
                        .store = dependencies.store,
                        .account = space_,
                        .logger = dependencies.logger.make_event_logger("space")}),
+      fence_reporter_(dependencies.clock, dependencies.state,
+                      dependencies.logger.make_event_logger("fence")),
       sessions_(dependencies.clock, dependencies.pool, dependencies.state, writer_, replies_),
       arbiter_(dependencies.pool, dependencies.state, sessions_, writer_, dependencies.logger),
       exports_(dependencies.clock, dependencies.state.get_exports()),

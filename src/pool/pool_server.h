@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pool/fence_reporter.h"
 #include "pool/moves/move_queries.h"
 #include "pool/requests/admission_queue.h"
 
@@ -52,6 +53,7 @@ class PoolServer {
   Checkpointer checkpointer_;
   SpaceAccount space_;
   SpaceReporter space_reporter_;
+  FenceReporter fence_reporter_;
   HostSessions sessions_;
   WriterArbiter arbiter_;
   ExportTracker exports_;

@@ -91,6 +91,19 @@ void append_pool_notes(const Json& pool, Table& notes) {
                     "or reduce the host's queue depth",
                     name.get<std::string>()));
   }
+  // A manager of an earlier release reports no fences.
+  const Json fences = pool.value("fences", Json::array());
+  for (const Json& fence : fences) {
+    add_note(
+        fmt::format("{1} is fenced from {0}; stop what used it there, and run `pairstore volume "
+                    "unfence {0} {1}`",
+                    fence["volume"].get<std::string>(), fence["writer"].get<std::string>()));
+  }
+  if (const size_t fence_count = pool.value("fence_count", size_t{0});
+      fence_count > fences.size()) {
+    add_note(fmt::format("{} more writers are fenced; `pairstore volume show` lists a volume's",
+                         fence_count - fences.size()));
+  }
   if (pool["unprotected_bytes"] != 0) {
     add_note(format_rounded_size(pool["unprotected_bytes"]) +
              " of data has no parity, and would be lost with one more disk");

@@ -75,6 +75,14 @@ uint64_t sum_over_controllers(const PoolView& view,
   return sum;
 }
 
+Json describe_fences(const proto::PoolStatus& status) {
+  Json fences = Json::array();
+  for (const proto::PoolStatus::Fence& fence : status.fences()) {
+    fences.push_back({{"volume", fence.volume_name()}, {"writer", fence.writer_name()}});
+  }
+  return fences;
+}
+
 Json describe_pool(const PoolView& view) {
   const proto::PoolStatus& reply = view.get_best_reply();
   const auto [pool, settings] = get_running_configuration(view.pool, reply);
@@ -137,6 +145,8 @@ Json describe_pool(const PoolView& view) {
           {"reads_per_second", reply.load().reads_per_second()},
           {"writes_per_second", reply.load().writes_per_second()},
           {"busy_fraction", reply.load().busy_fraction()},
+          {"fence_count", reply.fence_count()},
+          {"fences", describe_fences(reply)},
           {"host_count", reply.hosts_size()},
           {"hosts_without_owner_path", list_hosts_without_path(view, owner_index)},
           {"hosts_without_partner_path", list_hosts_without_path(view, 1 - owner_index)},

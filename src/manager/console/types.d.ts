@@ -51,6 +51,7 @@ interface Pool {
   failed_disk_count: number;
   lost_row_count: number;
   lost_bytes: number;
+  fences: { volume: string; writer: string }[];
   rebuild: Progress | null;
   scrub: Progress | null;
 }

@@ -117,6 +117,8 @@ void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
                     status.yielding_volume_names_size());
   metrics.add_gauge("pool_degraded_bytes", "Data with less than its full redundancy.",
                     status.degraded_bytes());
+  metrics.add_gauge("pool_fences", "Writers that are fenced from a volume, counted per volume.",
+                    status.fence_count());
   metrics.add_gauge("pool_sessions", "Open host sessions.", status.session_count());
   metrics.add_counter("pool_duplicate_requests_total", "Resent requests that were not reapplied.",
                       status.duplicate_request_count());

@@ -38,6 +38,8 @@ const RULES = [
     `${pool.name} has ${pool.failed_disk_count} of its disks out of service`)],
   ["warning", "Watchdog silent", ({ controllers }) => controllers.map((controller) =>
     controller.watchdog === "down" && `a crash of ${controller.name} would be detected late`)],
+  ["warning", "Host fenced", ({ pools }) => pools.flatMap((pool) =>
+    pool.fences.map(({ volume, writer }) => `${writer} is fenced from ${volume}`))],
   ["warning", "High load", (pair) => [!pair.can_carry_takeover &&
     `a takeover would load one controller to ${formatPercent(pair.survivor_load)}`]],
   ["warning", "Full", ({ pools }) => pools.map((pool) => pool.full &&
