@@ -109,7 +109,7 @@ Result<ApiPrincipal> authenticate_token(Manager& manager, const std::string& tok
 std::vector<Route> list_token_routes() {
   return {{"GET", "/v1/tokens", Role::kAdministrator, list_tokens},
           {"POST", "/v1/tokens", Role::kAdministrator, create_token},
-          {"DELETE", "/v1/tokens/{name}", Role::kAdministrator, revoke_token}};
+          {"DELETE", "/v1/tokens/{name}", Role::kAdministrator, refuse_options<revoke_token>}};
 }
 
 }  // namespace pairstore

@@ -140,3 +140,13 @@ def test_tokens_are_revocable_audited_and_never_stored(cluster):
     for pattern in ("log/*", "manager/*.log", "etcd/member/wal/*.wal"):
         for path in cluster.directory.glob(pattern):
             assert not any(secret in path.read_bytes() for secret in secrets), path
+
+
+def test_no_change_ignores_an_unknown_option(cluster):
+    api = ApiClient(cluster)
+    cluster.run("host", "create", "db1", "--output", cluster.directory / "db1.toml")
+    for method, path in OPERATIONS:
+        if method != "GET":
+            error = api.send_request(method, fill_path(path, "db1"), {"later_option": True},
+                                     expected_status=400)
+            assert "later_option" in json.dumps(error), f"{method} {path}"

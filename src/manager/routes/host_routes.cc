@@ -129,8 +129,9 @@ std::vector<Route> list_host_routes() {
           {"POST", "/v1/hosts", Role::kAdministrator, create_host},
           {"GET", "/v1/hosts/{name}", Role::kReadOnly, show_host},
           {"PATCH", "/v1/hosts/{name}", Role::kAdministrator, update_host},
-          {"DELETE", "/v1/hosts/{name}", Role::kAdministrator, delete_host},
-          {"POST", "/v1/hosts/{name}/credential", Role::kAdministrator, rotate_credential}};
+          {"DELETE", "/v1/hosts/{name}", Role::kAdministrator, refuse_options<delete_host>},
+          {"POST", "/v1/hosts/{name}/credential", Role::kAdministrator,
+           refuse_options<rotate_credential>}};
 }
 
 }  // namespace pairstore

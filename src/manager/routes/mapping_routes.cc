@@ -63,7 +63,8 @@ Result<ApiResponse> lift_fence(Manager& manager, const ApiRequest& request) {
 
 std::vector<Route> list_mapping_routes() {
   return {{"PUT", "/v1/volumes/{name}/hosts/{host}", Role::kAdministrator, map_volume},
-          {"DELETE", "/v1/volumes/{name}/hosts/{host}", Role::kAdministrator, unmap_volume},
+          {"DELETE", "/v1/volumes/{name}/hosts/{host}", Role::kAdministrator,
+           refuse_options<unmap_volume>},
           {"PUT", "/v1/volumes/{name}/shared", Role::kAdministrator, set_shared},
           {"PUT", "/v1/volumes/{name}/writer", Role::kAdministrator, set_writer},
           {"POST", "/v1/volumes/{name}/unfence", Role::kAdministrator, lift_fence}};

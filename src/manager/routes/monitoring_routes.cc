@@ -115,9 +115,9 @@ std::vector<Route> list_monitoring_routes() {
   return {{"GET", "/v1/status", Role::kReadOnly, report_status},
           {"GET", "/v1/events", Role::kReadOnly, list_events},
           {"POST", "/v1/controllers/{name}/takeover", Role::kAdministrator,
-           move_pools<take_over_controller>},
+           refuse_options<move_pools<take_over_controller>>},
           {"POST", "/v1/controllers/{name}/giveback", Role::kAdministrator,
-           move_pools<give_back_to_controller>}};
+           refuse_options<move_pools<give_back_to_controller>>}};
 }
 
 }  // namespace pairstore

@@ -220,7 +220,7 @@ std::vector<Route> list_move_routes() {
           {"POST", "/v1/moves", Role::kAdministrator, create_move},
           {"GET", "/v1/moves/{id}", Role::kReadOnly, show_move},
           {"DELETE", "/v1/moves/{id}", Role::kAdministrator, delete_move},
-          {"POST", "/v1/pairs/{name}/drain", Role::kAdministrator, drain_pair}};
+          {"POST", "/v1/pairs/{name}/drain", Role::kAdministrator, refuse_options<drain_pair>}};
 }
 
 }  // namespace pairstore

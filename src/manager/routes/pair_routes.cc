@@ -116,9 +116,9 @@ Result<ApiResponse> rebuild_catalog(Manager& manager, const ApiRequest& request)
 
 std::vector<Route> list_pair_routes() {
   return {{"GET", "/v1/pairs", Role::kReadOnly, list_pairs},
-          {"PUT", "/v1/pairs/{name}", Role::kAdministrator, add_pair},
-          {"DELETE", "/v1/pairs/{name}", Role::kAdministrator, remove_pair},
-          {"POST", "/v1/catalog/rebuild", Role::kAdministrator, rebuild_catalog}};
+          {"PUT", "/v1/pairs/{name}", Role::kAdministrator, refuse_options<add_pair>},
+          {"DELETE", "/v1/pairs/{name}", Role::kAdministrator, refuse_options<remove_pair>},
+          {"POST", "/v1/catalog/rebuild", Role::kAdministrator, refuse_options<rebuild_catalog>}};
 }
 
 }  // namespace pairstore

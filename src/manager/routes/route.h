@@ -29,6 +29,15 @@ std::vector<Route> list_console_routes();
 // Returns the route for request, and adds the variables of its path to request.parameters.
 Result<Route> match_route(ApiRequest& request);
 
+// For a route without options, which must not ignore one that a later release sends.
+template <auto kHandle>
+Result<ApiResponse> refuse_options(Manager& manager, const ApiRequest& request) {
+  if (const Status status = ObjectReader(request.body).check_keys(); !status) {
+    return forward_error(status);
+  }
+  return kHandle(manager, request);
+}
+
 // Returns an empty object, or the error.
 Result<ApiResponse> make_status_response(const Status& status);
 

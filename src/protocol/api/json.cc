@@ -49,7 +49,8 @@ Status ObjectReader::check_keys(std::initializer_list<std::string> required_keys
   for (const auto& member : object_.items()) {
     if (std::ranges::count(known_keys_, member.key()) > 0) continue;
     return make_error(ErrorCode::kInvalidArgument, "unknown member '{}'; this request takes: {}",
-                      member.key(), fmt::join(known_keys_, ", "));
+                      member.key(),
+                      known_keys_.empty() ? "none" : fmt::to_string(fmt::join(known_keys_, ", ")));
   }
   for (const std::string& key : required_keys) {
     if (object_.contains(key)) continue;
