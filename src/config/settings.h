@@ -5,6 +5,7 @@
 namespace pairstore {
 
 enum class StaleMirrorPolicy : uint8_t { kOffline, kRecover };
+enum class ThreadMode : uint8_t { kAuto, kAlways, kNever };
 enum class TlsMode : uint8_t { kAuto, kAlways, kNever };
 
 // The tunable values of a cluster. The member takeover.on_stale_mirror has the key
@@ -85,6 +86,13 @@ struct Settings {
     // kAuto selects TLS for every address other than loopback.
     TlsMode mode = TlsMode::kAuto;
   } tls;
+
+  struct Threads {
+    // kAuto sizes the I/O and reader threads from the cores, and uses I/O threads only under load.
+    // kAlways costs latency and serves tests. kNever saves CPU time where one loop per pool
+    // suffices. journal/0590 has the figures.
+    ThreadMode mode = ThreadMode::kAuto;
+  } threads;
 
   // Limits on the connections of hosts to one pool on one controller.
   struct Connections {

@@ -103,6 +103,7 @@ std::vector<Setting> bind_settings(Settings& settings) {
       bind_size("store.map_cache_size", settings.store.map_cache_size),
       bind_size("store.read_cache_size", settings.store.read_cache_size),
       bind_enum("tls.mode", settings.tls.mode, {"auto", "always", "never"}),
+      bind_enum("threads.mode", settings.threads.mode, {"auto", "always", "never"}),
       bind_count("connections.max_count", settings.connections.max_count),
       bind_count("connections.max_count_per_host", settings.connections.max_count_per_host),
       bind_count("placement.survivor_writes_per_second",

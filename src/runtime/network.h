@@ -72,6 +72,12 @@ class Stream {
   [[nodiscard]] virtual std::string get_peer_host() const { return {}; }
 };
 
+// Threads that run the sockets and TLS of a busy event loop's streams.
+struct IoThreadOptions {
+  size_t thread_count = 0;
+  bool is_forced = false;  // They take the streams of an idle loop too.
+};
+
 // Destroying a Listener stops accepting.
 class Listener {
  public:

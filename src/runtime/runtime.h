@@ -20,8 +20,9 @@ class Runtime : public Clock, public Network, public FileSystem {
   }
   // Changes whenever the machine may have lost its page cache.
   [[nodiscard]] virtual uint64_t get_boot_id() const = 0;
-  // At most one worker exists at a time.
   virtual Result<std::unique_ptr<WorkerLoop>> start_worker() = 0;
+  // Applies to the streams that are created afterwards. No method of Stream changes its contract.
+  virtual void enable_io_threads(IoThreadOptions /*options*/) {}
 };
 
 }  // namespace pairstore

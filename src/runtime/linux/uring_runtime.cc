@@ -11,6 +11,7 @@
 #include "runtime/linux/socket_stream.h"
 #include "runtime/linux/tls_stream.h"
 #include "runtime/linux/uring_disk_file.h"
+#include "runtime/linux/worker_monitor.h"
 #include "runtime/linux/worker_thread.h"
 #include "runtime/tls/tls_contexts.h"
 
@@ -72,7 +73,7 @@ class LinuxRuntime final : public UringRuntime {
   [[nodiscard]] Duration get_longest_iteration() const override {
     const TimePoint now = get_time();
     return std::max(loop_.get_iteration_meter()->get_longest_iteration(now),
-                    worker_meter_ ? worker_meter_->get_longest_iteration(now) : Duration::zero());
+                    workers_.get_longest_iteration(now));
   }
   [[nodiscard]] TimePoint get_time() const override { return loop_.get_time(); }
   [[nodiscard]] TimePoint get_wake_time() const override { return loop_.get_wake_time(); }
@@ -138,9 +139,11 @@ class LinuxRuntime final : public UringRuntime {
   Result<std::unique_ptr<WorkerLoop>> start_worker() override {
     auto worker = create();
     if (!worker) return forward_error(worker);
-    (*worker)->set_progress_counter(&worker_progress_.emplace());
     // NOLINTNEXTLINE(*-static-cast-downcast): create() returns no other type.
-    worker_meter_ = static_cast<LinuxRuntime&>(**worker).loop_.get_iteration_meter();
+    auto& runtime = static_cast<LinuxRuntime&>(**worker);
+    runtime.counter_for_parent_ =
+        workers_.add_worker(runtime.loop_.get_iteration_meter(), get_time());
+    runtime.set_progress_counter(runtime.counter_for_parent_.get());
     return start_worker_thread(*this, std::move(*worker));
   }
 
@@ -163,11 +166,7 @@ class LinuxRuntime final : public UringRuntime {
 
   void report_progress() {
     next_progress_time_ = get_wake_time() + kMinProgressInterval;
-    if (worker_progress_) {
-      const uint64_t progress = worker_progress_->load(std::memory_order_relaxed);
-      if (std::exchange(seen_worker_progress_, progress) == progress) return;
-    }
-    progress_counter_->fetch_add(1, std::memory_order_relaxed);
+    if (workers_.poll_progress()) progress_counter_->fetch_add(1, std::memory_order_relaxed);
   }
 
   std::shared_ptr<CallbackQueue> callback_queue_;  // Shared with the resolver's threads.
@@ -178,9 +177,9 @@ class LinuxRuntime final : public UringRuntime {
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<uint64_t>* progress_counter_ = nullptr;
   TimePoint next_progress_time_;
-  uint64_t seen_worker_progress_ = 0;
-  std::optional<std::atomic<uint64_t>> worker_progress_;
-  std::shared_ptr<const IterationMeter> worker_meter_;
+  WorkerMonitor workers_;
+  std::shared_ptr<WorkerMonitor::ProgressCounter>
+      counter_for_parent_;  // Null unless it is a worker.
 };
 
 }  // namespace

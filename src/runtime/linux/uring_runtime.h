@@ -42,10 +42,10 @@ class UringRuntime : public Runtime {
 
   // The total time in which the loop has neither waited nor polled.
   [[nodiscard]] virtual Duration get_busy_time() const = 0;
-  // The longest iteration of the loop or of its worker in the last one to two minutes.
+  // The longest iteration of the loop or of its workers in the last one to two minutes.
   [[nodiscard]] virtual Duration get_longest_iteration() const = 0;
 
-  // The loop increments *counter every 1 to 50 ms, unless it or its worker hangs. counter may be in
+  // The loop increments *counter every 1 to 50 ms, unless it or a worker hangs. counter may be in
   // shared memory and must have no other writer. nullptr removes it.
   virtual void set_progress_counter(std::atomic<uint64_t>* counter) = 0;
 };

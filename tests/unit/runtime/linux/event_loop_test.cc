@@ -97,11 +97,14 @@ TEST_F(EventLoopTest, WorkerAndParentReceiveCallbacksInOrder) {
   EXPECT_TRUE(run_until([&] { return parent_index == kCallbackCount; }));
 }
 
-TEST_F(EventLoopTest, ProgressCounterStopsWhileTheWorkerHangs) {
+TEST_F(EventLoopTest, ProgressCounterStopsWhileAnyWorkerHangs) {
   std::atomic<uint64_t> counter = 0;
   runtime_->set_progress_counter(&counter);
   std::atomic<bool> is_hanging = false;
+  const auto earlier_worker = runtime_->start_worker().value();
   const auto worker = runtime_->start_worker().value();
+  const auto later_worker = runtime_->start_worker().value();
+  runtime_->start_worker().value().reset();  // A stopped worker does not count as hung.
   worker->post_to_worker([&] {
     is_hanging = true;
     is_hanging.wait(true);
