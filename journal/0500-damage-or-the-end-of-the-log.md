@@ -43,6 +43,10 @@ proves that the first was durable. A record whose CRC is off by exactly one bit 
 8 KiB passes that test with a probability of 2^16 / 2^32, and then only if two disks do does it cost a wait. And an
 owner's journal header has its exact committed position.
 
+A second reading added two rules. Three groups are needed only if the groups overlapped, which at low load they do not:
+each group's padding now states the end of the last durable group, in a field that padding did not use. And a broken
+record beside a replaced disk is no ordinary torn tail, so it waits until the partner's journal has been read.
+
 The count alone would wait after the most likely double failure: a shelf is down for days, and a power loss tears the
 tail on the other two. The owner therefore records an absent log disk in the mailbox, and does not write to it again
 until a record without that mark has a majority.
@@ -60,5 +64,6 @@ until a record without that mark has a majority.
 - A shelf that fails in the same power loss is awaited if the tail is torn on another disk.
 - Damage that leaves no header of the last records on one disk looks like a clean end. It loses them if the other disk
   is absent, no reachable journal has them, and they are newer than `committed`.
-- The last two groups count as torn if both of their copies have lost whole sectors and no reachable journal has them.
-  Waiting for the partner there would stop every recovery by one controller.
+- The last group, and the one before if they overlapped, count as torn if both copies have lost whole sectors and no
+  reachable journal has them. The disks then hold what a torn write leaves, so waiting for the partner would stop every
+  recovery by one controller. A further durable write after each commit would only shorten that window.

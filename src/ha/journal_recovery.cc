@@ -69,12 +69,10 @@ JournalPosition find_merge_start(const JournalRing& ring, const proto::MailboxRe
 
 // Extends the ring from start with the best chain in the two journals and the log disks.
 // targets is as for find_best_chain().
-Task<Status> merge_copies(const NodeContext& node, LogDisks& log_disks, JournalPosition start,
-                          std::vector<JournalPosition> targets) {
+Task<Status> merge_copies(const NodeContext& node, LogDisks& log_disks, JournalCopy& partner_copy,
+                          JournalPosition start, std::vector<JournalPosition> targets) {
   JournalRing& ring = node.replica.get_ring();
   JournalCopy local_copy(ring);
-  // The pair link can be slow, so the partner supplies older records only if no other copy does.
-  JournalCopy partner_copy = open_partner_journal(node, targets.front().offset);
   std::vector<JournalCopy*> copies{&local_copy, &partner_copy};
   for (LogDisk& disk : log_disks) copies.push_back(&disk.copy);
 
@@ -140,7 +138,9 @@ Task<Result<JournalPosition>> merge_journal_copies(const NodeContext& node,
 
   const JournalPosition start = find_merge_start(ring, record);
   LogDisks log_disks = co_await open_log_disks(node, reservation, record, start.offset);
-  const Status merged = co_await merge_copies(node, log_disks, start, targets);
+  // The pair link can be slow, so the partner supplies older records only if no other copy does.
+  JournalCopy partner_copy = open_partner_journal(node, committed.offset);
+  const Status merged = co_await merge_copies(node, log_disks, partner_copy, start, targets);
   if (!merged) co_return forward_error(merged);
   for (const JournalPosition& part_start : list_part_starts(record)) {
     if (part_start > start && ring.contains(part_start)) {
@@ -158,7 +158,8 @@ Task<Result<JournalPosition>> merge_journal_copies(const NodeContext& node,
   if (!ring.contains(required) || (has_current_id && has_acknowledged_records(node))) {
     co_return required;
   }
-  const Status complete = co_await check_log_tail(node, record, log_disks, required);
+  const Status complete =
+      co_await check_log_tail(node, record, log_disks, required, partner_copy.is_reachable());
   if (!complete) co_return forward_error(complete);
   co_return required;
 }

@@ -59,7 +59,7 @@ JournalRecord JournalRing::append_record(RecordHeader header,
   PAIRSTORE_CHECK(append_size <= get_free_bytes());
   if (const uint64_t padding_size = append_size - get_record_size(payload_size)) {
     record_probe("journal.wrap_padding");
-    append_padding(header.epoch, padding_size);
+    append_padding(header.epoch, padding_size, /*durable_offset=*/0);
   }
   return link_record(header, fill_payload);
 }
@@ -70,9 +70,9 @@ JournalRecord JournalRing::append_record(const RecordHeader& header, ByteSpan pa
                        [payload](MutableByteSpan destination) { copy_into(destination, payload); });
 }
 
-void JournalRing::pad_to_block(Epoch epoch) {
+void JournalRing::pad_to_block(Epoch epoch, uint64_t durable_offset) {
   if (const uint64_t size = align_up(head_.offset, kBlockSize) - head_.offset) {
-    append_padding(epoch, size);
+    append_padding(epoch, size, durable_offset);
   }
 }
 
@@ -226,8 +226,9 @@ JournalRecord JournalRing::make_record(uint64_t offset, const RecordHeader& head
           .end = get_record_end(header, offset)};
 }
 
-void JournalRing::append_padding(Epoch epoch, uint64_t record_size) {
+void JournalRing::append_padding(Epoch epoch, uint64_t record_size, uint64_t durable_offset) {
   link_record({.epoch = epoch,
+               .volume_offset = durable_offset,
                .length = static_cast<uint32_t>(record_size - sizeof(RecordHeader)),
                .type = RecordType::kPadding},
               [](MutableByteSpan /*payload*/) {});

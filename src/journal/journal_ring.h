@@ -57,8 +57,8 @@ class JournalRing {
   JournalRecord append_record(RecordHeader header,
                               absl::FunctionRef<void(MutableByteSpan)> fill_payload);
   JournalRecord append_record(const RecordHeader& header, ByteSpan payload = {});
-  // Moves the head to a block boundary, which always fits.
-  void pad_to_block(Epoch epoch);
+  // Moves the head to a block boundary, which always fits. The padding stores durable_offset.
+  void pad_to_block(Epoch epoch, uint64_t durable_offset = 0);
 
   // Returns a prefix of the range [begin_offset, end_offset) that does not wrap.
   [[nodiscard]] ByteSpan get_contiguous_bytes(uint64_t begin_offset, uint64_t end_offset) const;
@@ -100,7 +100,7 @@ class JournalRing {
   }
   [[nodiscard]] RecordHeader get_header(uint64_t offset) const;
   [[nodiscard]] JournalRecord make_record(uint64_t offset, const RecordHeader& header) const;
-  void append_padding(Epoch epoch, uint64_t record_size);
+  void append_padding(Epoch epoch, uint64_t record_size, uint64_t durable_offset);
   JournalRecord link_record(RecordHeader header,
                             absl::FunctionRef<void(MutableByteSpan)> fill_payload);
 

@@ -41,6 +41,10 @@ struct RecordHeader {
   ErrorCode status;
 
   [[nodiscard]] uint32_t get_payload_size() const { return type == RecordType::kZero ? 0 : length; }
+  // For padding that ends a group: the end of the last group that was durable by then. Otherwise 0.
+  [[nodiscard]] uint64_t get_durable_offset() const {
+    return type == RecordType::kPadding ? volume_offset : 0;
+  }
 };
 static_assert(FixedLayout<RecordHeader> && sizeof(RecordHeader) == kRecordAlignment);
 

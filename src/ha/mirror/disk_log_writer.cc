@@ -27,7 +27,7 @@ DiskLogWriter::DiskLogWriter(Clock& clock, JournalRing& ring, ShelfReservation& 
 
 void DiskLogWriter::start(uint64_t start_offset) {
   is_running_ = true;
-  start_offset_ = durable_offset_ = start_offset;
+  start_offset_ = durable_offset_ = durable_group_offset_ = start_offset;
   end_offset_ = align_down(start_offset, kBlockSize);
   group_end_offsets_.clear();
 }
@@ -37,7 +37,8 @@ void DiskLogWriter::write_group() {
       group_end_offsets_.size() >= kMaxOutstandingGroupCount) {
     return;
   }
-  ring_.pad_to_block(reservation_.get_epoch());
+  ring_.pad_to_block(reservation_.get_epoch(),
+                     feature_level_ >= kThirdFeatureLevel ? durable_group_offset_ : 0);
   end_offset_ = ring_.get_head().offset;
   group_end_offsets_.push_back(end_offset_);
   send_writes_to_all();
@@ -193,7 +194,10 @@ void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset,
   const uint64_t majority_offset = get_majority_value(offsets);
   if (majority_offset <= durable_offset_) return;
   durable_offset_ = majority_offset;
-  std::erase_if(group_end_offsets_, [this](uint64_t offset) { return offset <= durable_offset_; });
+  while (!group_end_offsets_.empty() && group_end_offsets_.front() <= durable_offset_) {
+    durable_group_offset_ = group_end_offsets_.front();
+    group_end_offsets_.pop_front();
+  }
   on_progress_();
 }
 

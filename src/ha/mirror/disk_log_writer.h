@@ -23,6 +23,8 @@ class DiskLogWriter {
 
   void start(uint64_t start_offset);
   void stop() { is_running_ = false; }
+  // Requires that a mailbox majority has level.
+  void set_feature_level(FeatureLevel level) { feature_level_ = level; }
   [[nodiscard]] bool is_running() const { return is_running_; }
   // True if too few log disks work although a majority of the shelves votes.
   [[nodiscard]] bool is_failing() const;
@@ -76,10 +78,12 @@ class DiskLogWriter {
   ShelfReservation& reservation_;
   Logger logger_;
   Callback<> on_progress_;
+  FeatureLevel feature_level_ = kFirstFeatureLevel;
   bool is_running_ = false;
   uint64_t start_offset_ = 0;
   uint64_t end_offset_ = 0;  // Of the last group.
   uint64_t durable_offset_ = 0;
+  uint64_t durable_group_offset_ = 0;       // The end of the last durable group, or start_offset_.
   std::deque<uint64_t> group_end_offsets_;  // After durable_offset_.
   std::array<ShelfLog, kShelfCount> shelf_logs_;
   std::array<bool, kShelfCount> is_failing_{};  // The last write failed, which has been logged.

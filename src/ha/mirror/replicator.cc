@@ -54,6 +54,7 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
       condition_(node.runtime),
       shelf_condition_(node.runtime) {
   const proto::MailboxRecord& record = mailbox_.get_record();
+  disk_log_.set_feature_level(feature_level_);
   is_in_sync_durable_ = is_mirror_required_ = record.mirror_state() == proto::MIRROR_STATE_IN_SYNC;
   if (is_in_sync_durable_) connect_mirror(/*is_continuation=*/true);
   if (!is_in_sync_durable_ || record.is_disk_log_complete()) {
@@ -203,6 +204,7 @@ Task<> Replicator::resynchronize_mirror() {
   });
   co_await mailbox_.wait_until_durable();
   feature_level_ = get_feature_level(mailbox_.get_record());
+  disk_log_.set_feature_level(feature_level_);
 
   connect_mirror(/*is_continuation=*/false);
   co_await condition_.wait_until([this] { return !is_mirror_working() || mirror_->is_accepted(); });

@@ -35,6 +35,7 @@ struct LogTail {
   bool is_unreadable = false;
   bool has_flipped_bit = false;          // The next record was written completely.
   std::set<uint64_t> group_end_offsets;  // Of groups of the last owner.
+  uint64_t durable_offset = 0;           // The highest that one of those groups states.
 };
 
 bool is_later_record(const RecordHeader& header, uint64_t offset, const TailBounds& bounds) {
@@ -94,6 +95,7 @@ Task<LogTail> scan_log_tail(JournalCopy& copy, const TailBounds& bounds) {
     const uint64_t record_end_offset = get_record_end(*header, offset).offset;
     if (is_group_end(*header, record_end_offset, bounds)) {
       tail.group_end_offsets.insert(record_end_offset);
+      tail.durable_offset = std::max(tail.durable_offset, header->get_durable_offset());
     }
   }
   tail.has_flipped_bit = tail.has_later_records && has_flipped_bit(copy, bounds.head);
@@ -138,7 +140,7 @@ Status check_log_majority(const proto::MailboxRecord& record, const LogDisks& di
 }
 
 Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord& record,
-                            LogDisks& disks, JournalPosition required) {
+                            LogDisks& disks, JournalPosition required, bool has_partner_journal) {
   if (is_mutation_enabled("log-tail-check")) co_return Status();
   const JournalRing& ring = node.replica.get_ring();
   // Earlier owners have committed nothing after the committed position that a takeover writes.
@@ -158,12 +160,14 @@ Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord&
                                                                 : record.excluded_log_shelf_mask());
   std::set<uint64_t> group_end_offsets;
   std::vector<std::string> unreadable_shelf_names;
+  uint64_t durable_offset = 0;
   size_t possible_copy_count = 0;
   size_t flipped_copy_count = 0;
   size_t replaced_disk_count = 0;
   for (size_t index = 0; index < kShelfCount; ++index) {
     LogTail tail = co_await scans[index];
     group_end_offsets.merge(tail.group_end_offsets);
+    durable_offset = std::max(durable_offset, tail.durable_offset);
     if (excluded_shelves[index]) continue;
     if (tail.is_unreadable) unreadable_shelf_names.push_back(node.shelves[index]->get_name());
     if (tail.is_unreadable || tail.has_later_records || !disks[index].is_valid) {
@@ -188,8 +192,13 @@ Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord&
         record.current_owner());
   }
   // The owner ends a group only while fewer than kMaxOutstandingGroupCount others are not durable.
-  const bool has_durable_group = group_end_offsets.size() > kMaxOutstandingGroupCount;
-  if (has_durable_group || flipped_copy_count + replaced_disk_count >= kShelfMajority ||
+  const bool has_durable_group =
+      durable_offset > bounds.head.offset || group_end_offsets.size() > kMaxOutstandingGroupCount;
+  // The replaced disk can have had the intact copy, and then the partner's journal has one too.
+  const bool awaits_partner =
+      possible_copy_count >= kShelfMajority && replaced_disk_count > 0 && !has_partner_journal;
+  if (has_durable_group || awaits_partner ||
+      flipped_copy_count + replaced_disk_count >= kShelfMajority ||
       has_committed_later_record(node, record)) {
     record_probe("recovery.log_damaged");
     co_return make_error(

@@ -9,9 +9,9 @@ namespace pairstore {
 Status check_log_majority(const proto::MailboxRecord& record, const LogDisks& disks);
 
 // Fails with kDataLoss if a committed record follows the head of the replica's ring, or if one may
-// and a log disk that cannot be read could hold it. The ring contains required, the newest position
-// that the mailbox shows to be committed.
+// and a copy that cannot be read could hold it. The ring contains required, the newest position
+// that the mailbox shows to be committed. has_partner_journal says that the merge has read it.
 Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord& record,
-                            LogDisks& disks, JournalPosition required);
+                            LogDisks& disks, JournalPosition required, bool has_partner_journal);
 
 }  // namespace pairstore

@@ -304,15 +304,48 @@ TEST(LogTailTest, ACleanTailNeedsOnlyTwoShelves) {
   }
 }
 
-// Leaves the log disks as a power loss does while the last two groups are being written.
-void tear_last_groups(LoggedPair& pair) {
-  pair.erase_journals();
-  for (const size_t index : pair.holders) {
-    pair.damage_write(pair.get_log(index), kLastWriteIndex - 1, LogDamage::kTornSector);
+TEST(LogTailTest, ALaterGroupShowsThatARecordWithoutAnIntactLogCopyWasDurable) {
+  for (const LogDamage damage :
+       {LogDamage::kTornSector, LogDamage::kHeaderSector, LogDamage::kGroup}) {
+    LoggedPair pair;
+    pair.write_and_cut_power();
+    pair.erase_journal(0);
+    for (const size_t index : pair.holders) {
+      pair.damage_write(pair.get_log(index), kLastWriteIndex - 1, damage);
+    }
+    pair.start_shelves();
+    pair.owner.power_on();
+    pair.expect_wait("the disk log is damaged at LSN");
+    pair.partner.power_on();
+    EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
   }
 }
 
-void expect_takeover_without_last_groups(LoggedPair& pair) {
+TEST(LogTailTest, ABrokenLastRecordBesideAReplacedLogDiskWaitsForThePartner) {
+  for (const LogDamage damage : {LogDamage::kTornSector, LogDamage::kHeaderSector}) {
+    LoggedPair pair;
+    pair.write_and_cut_power();
+    pair.erase_journal(0);
+    const JournalFile replaced_log = pair.get_log(pair.holders[0]);
+    replaced_log.storage.remove_file(replaced_log.path);
+    pair.damage_write(pair.get_log(pair.holders[1]), kLastWriteIndex, damage);
+    pair.start_shelves();
+    pair.owner.power_on();
+    pair.expect_wait("the disk log is damaged at LSN");
+    pair.partner.power_on();
+    EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
+  }
+}
+
+// Leaves the log disks as a power loss does while the last group is being written.
+void tear_last_group(LoggedPair& pair) {
+  pair.erase_journals();
+  for (const size_t index : pair.holders) {
+    pair.damage_write(pair.get_log(index), kLastWriteIndex, LogDamage::kTornSector);
+  }
+}
+
+void expect_takeover_without_last_group(LoggedPair& pair) {
   pair.owner.power_on();
   ASSERT_TRUE(pair.wait_for_owner());
   EXPECT_EQ(pair.owner.get_status().record().data_generation(), 0);
@@ -322,9 +355,9 @@ void expect_takeover_without_last_groups(LoggedPair& pair) {
 TEST(LogTailTest, ATornTailNeedsNoPartner) {
   LoggedPair pair;
   pair.write_and_cut_power();
-  tear_last_groups(pair);
+  tear_last_group(pair);
   pair.start_shelves();
-  expect_takeover_without_last_groups(pair);
+  expect_takeover_without_last_group(pair);
 }
 
 TEST(LogTailTest, ATornTailNeedsNoShelfThatWasDownBefore) {
@@ -333,9 +366,9 @@ TEST(LogTailTest, ATornTailNeedsNoShelfThatWasDownBefore) {
     pair.cluster.get_shelf(absent_index).power_off();
     pair.world.run_for(5s);
     pair.write_and_cut_power();
-    tear_last_groups(pair);
+    tear_last_group(pair);
     pair.start_shelves(absent_index);
-    expect_takeover_without_last_groups(pair);
+    expect_takeover_without_last_group(pair);
   }
 }
 
