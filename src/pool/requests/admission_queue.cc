@@ -12,15 +12,6 @@ constexpr Duration kMaxUndeferredDelay = std::chrono::milliseconds(20);
 // Beyond this much memory in the waiting requests of stock hosts, limits yield.
 constexpr uint64_t kMaxExemptBytes = 256 * kMiB;
 constexpr Duration kYieldReportDuration = std::chrono::minutes(1);
-constexpr Duration kMinPacingWindow = std::chrono::milliseconds(50);
-// Pacing charges a request at most the time of its bytes at this rate, or kMinPacingWindow.
-constexpr uint64_t kMinPacedBytesPerSecond = 512 * kKiB;
-constexpr Duration kPacingBurst = std::chrono::milliseconds(1);
-// Paced requests are admitted this far ahead of the rate, so that they share system calls.
-constexpr Duration kPacingInterval = std::chrono::milliseconds(1);
-// A request that overtakes the whole queue is within its fair share, and does not wait for the next
-// interval.
-constexpr Duration kMaxOvertakingLead = std::chrono::milliseconds(25);
 constexpr uint64_t kMaxAdmittedBytesPerIteration = 256 * kKiB;
 
 bool is_block_write(const HostRequest& request) {
@@ -37,6 +28,7 @@ AdmissionQueue::AdmissionQueue(const Dependencies& dependencies)
     : dependencies_(dependencies),
       clock_(dependencies.clock),
       catalog_(dependencies.state.get_catalog()),
+      pacer_(clock_),
       commit_window_(dependencies.replication.get_committed_position().offset),
       timer_(clock_.create_timer([this] { admit_queued_requests(); })) {}
 
@@ -82,9 +74,7 @@ void AdmissionQueue::handle_commit() {
 }
 
 void AdmissionQueue::handle_checkpoint() {
-  // A cost that was charged while the checkpoint was blocked must not outlast it.
-  if (pacing_ && pacing_->get_delay(clock_.get_time()) > kMinPacingWindow) pacing_.reset();
-  large_request_cost_ = {};
+  pacer_.handle_checkpoint();
   admit_queued_requests();
 }
 
@@ -194,9 +184,7 @@ void AdmissionQueue::admit_request(QueuedRequest& request, uint64_t weight) {
   }
   AdmissionResult result = AdmissionResult::kPoolMustWait;
   if (fair_queue_.is_next(header.volume_id, request.payload.size(), weight)) {
-    const bool is_small = request.payload.size() <= CheckpointPriority::kMaxSmallRequestSize;
-    const Duration max_lead = fair_queue_.is_empty() ? kPacingInterval : kMaxOvertakingLead;
-    result = try_admit_request(request, is_small ? max_lead + large_request_cost_ : max_lead);
+    result = try_admit_request(request, /*is_arrival=*/true);
   }
   if (result == AdmissionResult::kAdmitted) {
     fair_queue_.record_bypass(request.payload.size(), weight);
@@ -219,7 +207,7 @@ void AdmissionQueue::admit_in_fair_order() {
     const QueuedRequest& front = fair_queue_.get_front();
     const AdmissionResult result = dependencies_.write_path.try_answer_without_record(front.context)
                                        ? AdmissionResult::kAdmitted
-                                       : try_admit_request(front, kPacingInterval);
+                                       : try_admit_request(front, /*is_arrival=*/false);
     if (result == AdmissionResult::kPoolMustWait) return;
     if (result == AdmissionResult::kAdmitted) {
       fair_queue_.pop_front();
@@ -229,18 +217,23 @@ void AdmissionQueue::admit_in_fair_order() {
   }
 }
 
-AdmissionResult AdmissionQueue::try_admit_request(const QueuedRequest& request, Duration max_lead) {
+AdmissionResult AdmissionQueue::try_admit_request(const QueuedRequest& request, bool is_arrival) {
   if (is_paused_) return AdmissionResult::kPoolMustWait;
   const HostRequest& header = request.context.request;
-  if (commit_window_.is_full(dependencies_.state.get_ring().get_head().offset,
-                             clock_.get_wake_time())) {
+  const uint64_t head_offset = dependencies_.state.get_ring().get_head().offset;
+  const uint64_t record_size = get_record_size(request.payload.size());
+  const bool is_small_arrival =
+      is_arrival && request.payload.size() <= CheckpointPriority::kMaxSmallRequestSize;
+  const bool is_window_full = commit_window_.is_full(head_offset, clock_.get_wake_time());
+  if (is_window_full && !(is_small_arrival && commit_window_.allows_excess())) {
     record_probe("write.waits_for_commit");
     is_waiting_for_commit_ = true;
     return AdmissionResult::kPoolMustWait;
   }
-  if (pacing_ && pacing_->get_delay(clock_.get_wake_time()) > max_lead) {
+  if (const auto end_time =
+          pacer_.find_end_of_delay(is_arrival && !fair_queue_.is_empty(), is_small_arrival)) {
     record_probe("write.paced");
-    schedule_admission_at(pacing_->get_ready_time());
+    schedule_admission_at(*end_time);
     return AdmissionResult::kPoolMustWait;
   }
   if (const auto end_time = dependencies_.exports.find_end_of_write_delay(header)) {
@@ -259,33 +252,20 @@ AdmissionResult AdmissionQueue::try_admit_request(const QueuedRequest& request, 
   const AdmissionResult result =
       dependencies_.write_path.try_execute(request.context, request.payload.get_bytes());
   if (result != AdmissionResult::kAdmitted) return result;
-  charge_pacing(get_record_size(request.payload.size()));
+  commit_window_.record_admission(record_size, is_window_full);
+  charge_pacing(record_size);
   // A command can change a limit, end a move or reserve space.
   if (header.opcode == HostOpcode::kCommand) schedule_admission();
   return result;
 }
 
-// Above half full, the remaining space is spread over the duration of one checkpoint. The rate
-// then falls as the journal fills, and meets the drain rate when one generation's space is left.
 void AdmissionQueue::charge_pacing(uint64_t record_size) {
-  if (!dependencies_.state.get_ring().is_half_full()) {
-    pacing_.reset();
-    return;
+  if (dependencies_.state.get_ring().is_half_full()) {
+    pacer_.charge_record(record_size, dependencies_.writer.get_available_bytes(),
+                         dependencies_.checkpointer.get_checkpoint_duration());
+  } else {
+    pacer_.stop_pacing();
   }
-  const Duration pacing_window =
-      std::max(dependencies_.checkpointer.get_checkpoint_duration(), kMinPacingWindow);
-  const double share =
-      static_cast<double>(record_size) /
-      static_cast<double>(dependencies_.writer.get_available_bytes() + record_size);
-  if (!pacing_) pacing_.emplace(kPacingBurst);
-  const Duration cost =
-      std::min(std::chrono::duration_cast<Duration>(pacing_window * share),
-               std::max(kMinPacingWindow, divide_by_rate(record_size, kMinPacedBytesPerSecond)));
-  if (cost > kMaxOvertakingLead &&
-      record_size > get_record_size(CheckpointPriority::kMaxSmallRequestSize)) {
-    large_request_cost_ = cost;
-  }
-  pacing_->charge_cost(cost, clock_.get_wake_time());
 }
 
 void AdmissionQueue::remove_cancelled_requests() {

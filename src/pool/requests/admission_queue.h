@@ -3,6 +3,7 @@
 #include <map>
 
 #include "pool/requests/commit_window.h"
+#include "pool/requests/journal_pacer.h"
 #include "pool/requests/limited_volume.h"
 #include "pool/requests/read_path.h"
 #include "pool/requests/write_path.h"
@@ -70,8 +71,9 @@ class AdmissionQueue {
   // For a request that its volume's limit no longer delays.
   void admit_request(QueuedRequest& request, uint64_t weight);
   void admit_in_fair_order();
-  // Journals the request unless it must wait. Pacing lets it run max_lead ahead of the rate.
-  AdmissionResult try_admit_request(const QueuedRequest& request, Duration max_lead);
+  // Journals the request unless it must wait. is_arrival means that it is not in fair_queue_, but
+  // would be its front.
+  AdmissionResult try_admit_request(const QueuedRequest& request, bool is_arrival);
   void charge_pacing(uint64_t record_size);
   void remove_cancelled_requests();
   void schedule_admission_at(TimePoint time);
@@ -87,8 +89,7 @@ class AdmissionQueue {
   uint64_t exempt_bytes_ = 0;  // Of the limited requests that are exempt from flow control.
 
   FairQueue fair_queue_;
-  std::optional<RateLimiter> pacing_;  // While the journal is more than half full.
-  Duration large_request_cost_{};      // What pacing_ charged for the last request that was large.
+  JournalPacer pacer_;
   CommitWindow commit_window_;
   bool is_waiting_for_commit_ = false;
   bool is_paused_ = false;

@@ -12,6 +12,7 @@ namespace pairstore {
 class CommitWindow {
  public:
   static constexpr uint64_t kMinSize = kMiB;
+  static constexpr uint64_t kMaxExcessBytes = 256 * kKiB;
   static constexpr Duration kPeriod = std::chrono::milliseconds(100);
 
   explicit CommitWindow(uint64_t committed_offset) : committed_offset_(committed_offset) {}
@@ -30,6 +31,13 @@ class CommitWindow {
     return head_offset >= committed_offset_ + std::max(kMinSize, get_recent_bytes(now));
   }
 
+  // True if a small request within its fair share may enter the full window. It then commits with
+  // the large record that has filled the window, instead of with the next one.
+  [[nodiscard]] bool allows_excess() const { return excess_bytes_ < kMaxExcessBytes; }
+  void record_admission(uint64_t record_size, bool was_full) {
+    excess_bytes_ = was_full ? excess_bytes_ + record_size : 0;
+  }
+
  private:
   [[nodiscard]] uint64_t get_recent_bytes(TimePoint now) const {
     const Duration age = now - period_start_time_;
@@ -41,6 +49,7 @@ class CommitWindow {
   TimePoint period_start_time_;
   uint64_t current_bytes_ = 0;
   uint64_t previous_bytes_ = 0;
+  uint64_t excess_bytes_ = 0;  // Admitted since the window last had space.
 };
 
 }  // namespace pairstore
