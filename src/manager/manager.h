@@ -25,11 +25,12 @@ struct Manager {
   PoolGateway pools;
   const std::unique_ptr<KeyValueStore> store;
   Catalog catalog{cluster_file, *store, pools};
-  ChangeExecutor changes{cluster_file, *store, pools, catalog};
+  ChangeWitness witness{cluster_file, *store, pools};
+  ChangeExecutor changes{cluster_file, *store, pools, catalog, witness};
   HostRegistry hosts{*store, pools, catalog};
   RecordReplicator records{*store, pools, catalog};
   Placer placer{cluster_file, pools};
-  MoveRunner moves{pools, catalog};
+  MoveRunner moves{pools, catalog, witness};
 };
 
 }  // namespace pairstore

@@ -77,6 +77,9 @@ Status MoveRunner::complete_move(const Move& move) {
     }
   }
   if (!progress) return forward_error(progress);
+  // Once the move has finished, only the destination has the names.
+  Status status = witness_.record_change(kDefaultApiTimeout);
+  if (!status) return status;
   return pools_.run_task<void>(
       [&](Runtime& runtime) { return finish_move(runtime, move, *progress); });
 }

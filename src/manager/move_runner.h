@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/logger.h"
-#include "manager/catalog/catalog.h"
+#include "manager/catalog/change_witness.h"
 #include "manager/moves/volume_move.h"
 
 namespace pairstore {
@@ -11,7 +11,8 @@ namespace pairstore {
 // Runs moves in the background and records their results in the catalog. Thread-safe.
 class MoveRunner {
  public:
-  MoveRunner(PoolGateway& pools, Catalog& catalog) : pools_(pools), catalog_(catalog) {}
+  MoveRunner(PoolGateway& pools, Catalog& catalog, ChangeWitness& witness)
+      : pools_(pools), catalog_(catalog), witness_(witness) {}
   ~MoveRunner() { pools_.cancel_tasks(); }
 
   // Does nothing if this manager already runs the move, or runs its limit of them. In that case
@@ -26,6 +27,7 @@ class MoveRunner {
 
   PoolGateway& pools_;
   Catalog& catalog_;
+  ChangeWitness& witness_;
   Logger logger_{"move"};
   std::mutex mutex_;
   std::map<uint64_t, std::future<void>> running_moves_;  // By move ID.

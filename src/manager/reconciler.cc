@@ -39,6 +39,14 @@ Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logg
             });
   start_job("synchronize the records", std::chrono::minutes(1),
             [&manager] { return manager.records.synchronize_pools(kPoolTimeout); });
+  start_job("renew the change counter of a new membership", kShortInterval,
+            [&manager, version = std::string()]() mutable {
+              return manager.witness.renew_counter(version, kPoolTimeout);
+            });
+  start_job("renew the change counter", std::chrono::minutes(1), [&manager] {
+    std::string version;
+    return manager.witness.renew_counter(version, kPoolTimeout);
+  });
   start_job("index the pairs", kShortInterval,
             [&manager] { return manager.catalog.index_pairs(kPoolTimeout); });
   start_job("distribute changed hosts", kShortInterval,

@@ -12,6 +12,7 @@ RecoveryLevel get_read_level(const std::string& key) {
 
 RecoveryLevel get_commit_level(const Transaction& transaction) {
   if (transaction.needs_every_pool) return RecoveryLevel::kEveryPool;
+  if (transaction.needs_every_name) return RecoveryLevel::kEveryName;
   RecoveryLevel level = RecoveryLevel::kOnePool;
   for (const auto& [key, value] : transaction.writes) {
     level = std::max(level, key == kMembershipKey ? RecoveryLevel::kMajority : get_read_level(key));

@@ -1,5 +1,7 @@
 #include "manager/store_recovery.h"
 
+#include <set>
+
 #include "config/topology.h"
 #include "protocol/manager_record_rules.h"
 
@@ -12,7 +14,7 @@ constexpr Duration kFirstRecoveryTimeout = std::chrono::seconds(1);
 constexpr Duration kRecoveryTimeout = std::chrono::seconds(5);
 
 std::string_view describe_level(RecoveryLevel level) {
-  return std::array{"no pool", "a pool", "a majority of the pools",
+  return std::array{"no pool", "a pool", "a majority of the pools", "the volumes of every pool",
                     "every pool"}[std::to_underlying(level)];
 }
 
@@ -33,9 +35,7 @@ Status StoreRecovery::reach_level(RecoveryLevel level, const StoreEpoch& epoch) 
     }
     // The caller repeats its operation in the new epoch.
     if (store_.get_interruption_count() != epoch.interruption_count) return {};
-    RecoveryLevel reached_level = RecoveryLevel::kNone;
-    progress.status = attempt_recovery(reached_level, timeout);
-    progress.level = std::max(progress.level, reached_level);
+    progress.status = attempt_recovery(progress.level, timeout);
     progress.timeout = timeout;
     ++progress.attempt_count;
     const std::scoped_lock progress_lock(progress_mutex_);
@@ -80,17 +80,42 @@ Status StoreRecovery::attempt_recovery(RecoveryLevel& level, Duration timeout) {
   if (status) status = catalog_.copy_names(online_members, kRecoveryTimeout);
   if (!status) return status;
   const bool has_majority = online_members.size() >= get_read_quorum(members.size());
-  level = has_majority || members.empty() ? RecoveryLevel::kMajority : RecoveryLevel::kOnePool;
+  level = std::max(
+      level, has_majority || members.empty() ? RecoveryLevel::kMajority : RecoveryLevel::kOnePool);
 
-  // 3. With every pool, make the volume names exact.
-  status = availability ? recover_volume_names(members) : availability;
-  if (status) level = RecoveryLevel::kEveryPool;
-  return status;
+  // 3. With every pool, or the proof that the store is not old, make the volume names exact.
+  if (!availability && level == RecoveryLevel::kEveryName) return availability;
+  status = membership->check_pairs_are_configured();
+  if (!status) return status;
+  if (!availability) status = check_offline_pools(members, online_members);
+  if (status) status = recover_volume_names(online_members);
+  if (status) level = availability ? RecoveryLevel::kEveryPool : RecoveryLevel::kEveryName;
+  if (status || availability) return status ? availability : status;
+  return make_error(ErrorCode::kUnavailable, "{}; {}", availability.error().message,
+                    status.error().message);
+}
+
+Status StoreRecovery::check_offline_pools(const std::vector<PoolLocator>& members,
+                                          const std::vector<PoolLocator>& online_pools) {
+  std::set<std::string> offline_pairs;
+  for (const PoolLocator& member : members) {
+    const bool is_online = std::ranges::any_of(online_pools, [&](const PoolLocator& pool) {
+      return pool.get_pool().name == member.get_pool().name;
+    });
+    if (!is_online) offline_pairs.insert(member.get_pair().name);
+  }
+  if (offline_pairs.size() != 1) {
+    return make_error(ErrorCode::kUnavailable, "{} pairs have a pool that does not answer",
+                      offline_pairs.size());
+  }
+  return witness_.check_store_is_current(
+
+      pools_.query_pools(online_pools, kManagerRecordSelector, kRecoveryTimeout));
 }
 
 Status StoreRecovery::recover_volume_names(const std::vector<PoolLocator>& pools) {
   // An outdated intent excludes its name from the copy, and its resolution can delete the entry.
-  Status status = changes_.resolve_all_intents(kRecoveryTimeout);
+  Status status = changes_.resolve_intents(pools, kRecoveryTimeout);
   if (status) status = catalog_.delete_entries_of_removed_pools();
   return status ? catalog_.index_pools(pools, kRecoveryTimeout) : status;
 }

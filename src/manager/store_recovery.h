@@ -15,7 +15,8 @@ enum class RecoveryLevel : uint8_t {
   kNone,
   kOnePool,    // The store has every confirmed change of a host.
   kMajority,   // It has every confirmed change of a token or of the membership.
-  kEveryPool,  // It has every volume name, and every change that is in effect anywhere.
+  kEveryName,  // It has every volume name, and the IDs of the destructive requests.
+  kEveryPool,  // It has every change that is in effect anywhere.
 };
 
 // Identifies a period in which the store has certainly not lost data.
@@ -50,6 +51,10 @@ class StoreRecovery {
   Progress get_progress(const StoreEpoch& epoch);
   // Raises level as far as the pools that answer within timeout allow.
   Status attempt_recovery(RecoveryLevel& level, Duration timeout);
+  // Succeeds if the members that are not among online_pools belong to one pair, and the others
+  // prove that the store knows their names.
+  Status check_offline_pools(const std::vector<PoolLocator>& members,
+                             const std::vector<PoolLocator>& online_pools);
   Status recover_volume_names(const std::vector<PoolLocator>& pools);
 
   ClusterFile& cluster_file_;
@@ -57,7 +62,8 @@ class StoreRecovery {
   PoolGateway& pools_;
   // These use the store directly, whereas those of the Manager wait for this class.
   Catalog catalog_{cluster_file_, store_, pools_};
-  ChangeExecutor changes_{cluster_file_, store_, pools_, catalog_};
+  ChangeWitness witness_{cluster_file_, store_, pools_};
+  ChangeExecutor changes_{cluster_file_, store_, pools_, catalog_, witness_};
   HostRegistry hosts_{store_, pools_, catalog_};
   RecordReplicator records_{store_, pools_, catalog_};
 

@@ -15,7 +15,8 @@ constexpr uint64_t kMaxExtraGenerationCount = 48;
 constexpr uint64_t kReservedBytes = kBlockSize;
 
 Status check_command_level(const proto::JournalCommand& command, FeatureLevel level) {
-  const bool has_manager_record = command.host_command().has_put_manager_record();
+  const bool has_manager_record = command.host_command().has_put_manager_record() ||
+                                  command.host_command().has_success_record();
   const bool has_identities =
       has_writer_identities(command.host_command().move().put_image().item().access());
   if (level >= kThirdFeatureLevel || (!has_manager_record && !has_identities)) return {};

@@ -3,6 +3,7 @@
 import pytest
 
 from harness.cluster import CONTROLLERS, PAIR_NODES, WATCHDOGS
+from harness.moves import stop_controllers
 from harness.releases import FIRST_RELEASE, ONLY_FIRST_RELEASE
 from harness.waiting import wait_until
 
@@ -84,3 +85,14 @@ def test_nvme_list_does_not_deny_the_target_of_an_old_controller(unstarted_clust
     released.config_path.write_text("".join(line for line in lines if "nvme_address" not in line))
     refusal = unstarted_cluster.run("nvme", "list", expected_status=1)
     assert "listens there until it is restarted" in refusal.stderr
+
+
+def test_volumes_change_while_one_of_three_old_pairs_is_stopped(unstarted_cluster,
+                                                                unstarted_released):
+    cluster = unstarted_cluster
+    unstarted_released.start("--pairs", 3, pool_size="128M")
+    upgrade_nodes(cluster, "manager", *PAIR_NODES)
+    cluster.create_volume("db", "1M", "pair0-a")
+    stop_controllers(cluster, "pair1")
+    for controller in ("pair0-a", "pair2-a"):
+        cluster.run("volume", "delete", cluster.create_volume("new", "1M", controller))

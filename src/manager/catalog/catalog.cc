@@ -14,9 +14,6 @@ constexpr Duration kMoverDelay = std::chrono::milliseconds(100);
 // Bounds the delay that an unrelated offline pool adds to such a lookup.
 constexpr Duration kSearchTimeout = std::chrono::seconds(1);
 
-// By volume name: the names of the pools that hold the volume or one of its snapshots.
-using Locations = std::map<std::string, std::set<std::string>>;
-
 struct Correction {
   std::string volume_name;
   Revision revision;                     // Of the entry, from before the pools were queried.
@@ -59,15 +56,20 @@ std::vector<Correction> find_corrections(const StoredValues& entries, const Loca
   return corrections;
 }
 
-// Omits the copies that an operator has given up, unless they are the only ones.
-Locations omit_abandoned_copies(Locations locations, const StoredValues& abandoned_copies) {
-  for (const auto& [name, pool] : abandoned_copies) {
-    const auto location = locations.find(name);
-    if (location != locations.end() && location->second.size() > 1) {
-      location->second.erase(pool.value);
+Status check_names_are_unique(Locations locations, const StoredValues& entries,
+                              const std::set<std::string>& queried_pools) {
+  for (auto& [name, pool_names] : locations) {
+    const auto entry = entries.find(name);
+    if (entry != entries.end() && !queried_pools.contains(entry->second.value)) {
+      pool_names.insert(entry->second.value);
     }
+    if (pool_names.size() == 1) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the name '{}' is used in both {} and {}; `pairstore volume show` tells "
+                      "which of them `volume clone` and `volume delete` act on",
+                      name, *pool_names.begin(), *pool_names.rbegin());
   }
-  return locations;
+  return {};
 }
 
 }  // namespace
@@ -130,9 +132,11 @@ Status Catalog::record_move(const std::string& name, const PoolLocator& destinat
 
 Status Catalog::reassign_name(const std::string& name, const PoolLocator& pool,
                               const std::string& lost_pool_name) {
+  const AbandonedCopy copy{.lost_pool_name = lost_pool_name,
+                           .kept_pool_name = pool.get_pool().name};
   const Result<bool> is_committed =
       store_.commit_transaction({.writes = {{kVolumePrefix + name, pool.get_pool().name},
-                                            {kAbandonedCopyPrefix + name, lost_pool_name},
+                                            {kAbandonedCopyPrefix + name, copy.encode()},
                                             {kIntentPrefix + name, std::nullopt}}});
   return is_committed ? Status() : forward_error(is_committed);
 }
@@ -220,23 +224,22 @@ Status Catalog::synchronize_pools(const std::vector<PoolLocator>& pools, Duratio
     }
   }
   // During a cutover no pool lists the volume, and an entry must keep its name in use.
-  Locations holders = omit_abandoned_copies(locations, *abandoned_copies);
-  holders.merge(moving_names);
+  Locations holders = omit_abandoned_copies(locations, *abandoned_copies, queried_pools);
+  holders.insert(moving_names.begin(), moving_names.end());
   Status applied = apply_corrections(store_, find_corrections(*entries, holders, queried_pools));
-  if (!applied) return applied;
-  if (!status) return status;
-  for (auto& [name, pool_names] : locations) {
-    const auto entry = entries->find(name);
-    if (entry != entries->end() && !queried_pools.contains(entry->second.value)) {
-      pool_names.insert(entry->second.value);
-    }
-    if (pool_names.size() == 1) continue;
-    return make_error(ErrorCode::kAlreadyExists,
-                      "the name '{}' is used in both {} and {}; `pairstore volume show` tells "
-                      "which of them `volume clone` and `volume delete` act on",
-                      name, *pool_names.begin(), *pool_names.rbegin());
+  if (applied && !abandoned_copies->empty() && includes_every_member(queried_pools)) {
+    applied =
+        forget_abandoned_copies(store_, *abandoned_copies, locations, moving_names, queried_pools);
   }
-  return {};
+  if (!applied) return applied;
+  return status ? check_names_are_unique(locations, *entries, queried_pools) : status;
+}
+
+bool Catalog::includes_every_member(const std::set<std::string>& pool_names) {
+  const Result<Membership> membership = read_membership();
+  return membership && std::ranges::all_of(membership->list_member_pools(), [&](const auto& pool) {
+           return pool_names.contains(pool.get_pool().name);
+         });
 }
 
 Status Catalog::copy_names(const std::vector<PoolLocator>& pools, Duration timeout) {

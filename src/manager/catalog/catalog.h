@@ -1,6 +1,7 @@
 // The map from volume names to pools. docs/formats/catalog.md describes the keys and the protocol.
 #pragma once
 
+#include "manager/catalog/abandoned_copies.h"
 #include "manager/catalog/cluster_file.h"
 #include "manager/catalog/membership.h"
 #include "manager/catalog/pool_gateway.h"
@@ -9,7 +10,6 @@ namespace pairstore {
 
 inline constexpr const char* kVolumePrefix = "volumes/";
 inline constexpr const char* kIntentPrefix = "intents/";
-inline constexpr const char* kAbandonedCopyPrefix = "abandoned/";
 
 // A volume and its snapshots, as their pool reports them.
 struct LocatedFamily {
@@ -65,6 +65,8 @@ class Catalog {
   // Asks every pool, and points the entry to one that lists the family, unless it has changed since
   // revision.
   Result<Presence> correct_entry(const std::string& name, Revision revision, Duration timeout);
+  // False if the membership cannot be read.
+  bool includes_every_member(const std::set<std::string>& pool_names);
   Result<PoolLocator> search_pools(const std::string& name, Duration timeout);
   // Returns the pool that lists the name's family, or else one that takes part in its move.
   Result<LocatedFamily> find_holder(const std::string& name, Duration timeout);

@@ -41,6 +41,16 @@ bool is_request_expired(const std::string& stored_time) {
          unix_time <= std::time(nullptr) - kRequestIdLifetimeSeconds;
 }
 
+// Lets a pool restore the ID of a request that has destroyed data, and must never run again.
+proto::ManagerRecord make_request_record(const std::string& request_key) {
+  proto::ManagerRecord record;
+  record.set_name(request_key);
+  record.set_version(absl::ToUnixMicros(absl::Now()));
+  record.set_value(std::to_string(std::time(nullptr)));
+  record.set_is_transient(true);
+  return record;
+}
+
 // Not atomic.
 Status write_in_batches(KeyValueStore& store,
                         const std::map<std::string, std::optional<std::string>>& writes) {
@@ -118,14 +128,18 @@ Status ChangeExecutor::resolve_abandoned_intents(StoredValues& previous_intents,
   return first_error;
 }
 
-Status ChangeExecutor::resolve_all_intents(Duration timeout) {
+Status ChangeExecutor::resolve_intents(const std::vector<PoolLocator>& pools, Duration timeout) {
   const Result<StoredValues> intents = store_.read_prefix(kIntentPrefix);
   const auto membership = intents ? catalog_.read_membership() : forward_error(intents);
   if (!membership) return forward_error(membership);
   for (const auto& [name, intent] : *intents) {
     const auto record = parse_json_object(intent.value).value_or(Json::object());
-    if (membership->is_member_pool(ObjectReader(record).read_string("pool"))) {
-      Status status = complete_intent(intent.value, std::nullopt, timeout);
+    const std::string pool_name = ObjectReader(record).read_string("pool");
+    if (membership->is_member_pool(pool_name)) {
+      const bool is_selected = std::ranges::any_of(
+          pools, [&](const PoolLocator& pool) { return pool.get_pool().name == pool_name; });
+      Status status = is_selected ? complete_intent(intent.value, std::nullopt, timeout)
+                                  : check_name_is_absent(name, pools, timeout);
       if (!status) return status;
       continue;
     }
@@ -133,6 +147,17 @@ Status ChangeExecutor::resolve_all_intents(Duration timeout) {
         store_.commit_transaction({.expected_revisions = {{kIntentPrefix + name, intent.revision}},
                                    .writes = {{kIntentPrefix + name, std::nullopt}}});
     if (!is_committed) return forward_error(is_committed);
+  }
+  return {};
+}
+
+Status ChangeExecutor::check_name_is_absent(const std::string& name,
+                                            const std::vector<PoolLocator>& pools,
+                                            Duration timeout) {
+  for (const auto& family : pools_.query_pools(pools, make_family_selector(name), timeout)) {
+    if (!family) return forward_error(family);
+    if (family->volumes().empty() && family->moving_names().empty()) continue;
+    return make_error(ErrorCode::kUnavailable, "etcd has an outdated change of volume '{}'", name);
   }
   return {};
 }
@@ -161,19 +186,6 @@ Status ChangeExecutor::restore_request_ids(std::span<const Result<proto::QueryRe
   }
   for (const auto& [key, request] : *requests) writes.erase(kRequestPrefix + key);
   return write_in_batches(store_, writes);
-}
-
-void ChangeExecutor::copy_request_id(const PoolLocator& pool, const std::string& request_key,
-                                     Duration timeout) {
-  if (cluster_file_.load_config().managers.empty()) return;
-  proto::Command command;
-  proto::ManagerRecord& record = *command.mutable_put_manager_record();
-  record.set_name(request_key);
-  record.set_version(absl::ToUnixMicros(absl::Now()));
-  record.set_value(std::to_string(std::time(nullptr)));
-  record.set_is_transient(true);
-  // The change stands, and a pool below feature level 3 refuses the record.
-  std::ignore = pools_.execute_command(pool, command, timeout);
 }
 
 Result<ChangeExecutor::NameState> ChangeExecutor::read_unlocked_state(const std::string& name,
@@ -230,25 +242,53 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
     const Status status = exclude_other_pools(change.name, target->pool, state.membership, timeout);
     if (!status) return forward_error(status);
   }
+  return apply_to_target(change, state, *target, timeout);
+}
+
+Result<bool> ChangeExecutor::apply_to_target(const Change& change, const NameState& state,
+                                             const LocatedFamily& target, Duration timeout) {
   proto::Command command = change.command;
-  command.set_expected_catalog_generation(target->contents.catalog_generation());
+  command.set_expected_catalog_generation(target.contents.catalog_generation());
+  const bool is_destructive = command.has_delete_volume() || command.has_restore_snapshot();
+  if (is_destructive && target.contents.stores_manager_records() &&
+      !state.membership.config->managers.empty()) {
+    *command.mutable_success_record() = make_request_record(state.request_key);
+  }
 
   const std::string intent_key = make_key(kIntentPrefix, change.name);
   const std::string intent =
-      nlohmann::json(Intent{change.name, target->pool.get_pool().name, change.kind,
+      nlohmann::json(Intent{change.name, target.pool.get_pool().name, change.kind,
                             state.request_key, generate_random_hex(8)})
           .dump();
+  // Another pool may have the name, or the ID of an earlier run of a destructive request.
+  const bool needs_every_name = change.choose_pool || is_destructive;
+  const uint64_t interruption_count = store_.get_interruption_count();
   Result<bool> is_committed = store_.commit_transaction(
       {.expected_revisions = {{intent_key, 0},
                               {state.request_key, 0},
                               {kMembershipKey, state.membership.revision},
                               {make_key(kVolumePrefix, change.name), state.entry.revision}},
        .writes = {{intent_key, intent}},
-       // Another pool may have the name, or the ID of an earlier run of a destructive request.
-       .needs_every_pool =
-           change.choose_pool || command.has_delete_volume() || command.has_restore_snapshot()});
+       .needs_every_name = needs_every_name});
+  if (needs_every_name && is_committed.value_or(false)) {
+    is_committed = witness_intent(intent_key, intent, interruption_count, timeout);
+  }
   if (!is_committed || !*is_committed) return is_committed;
-  return send_command(target->pool, command, intent, timeout);
+  return send_command(target.pool, command, intent, timeout);
+}
+
+Result<bool> ChangeExecutor::witness_intent(const std::string& intent_key,
+                                            const std::string& encoded_intent,
+                                            uint64_t interruption_count, Duration timeout) {
+  if (const Status status = witness_.record_change(timeout); !status) {
+    // If the completion fails, a reconciler repeats it.
+    std::ignore = complete_intent(encoded_intent, /*is_applied=*/false, timeout);
+    return forward_error(status);
+  }
+  if (store_.get_interruption_count() == interruption_count) return true;
+  const Result<StoredValue> intent = store_.read_key(intent_key);
+  if (!intent) return forward_error(intent);
+  return intent->value == encoded_intent;
 }
 
 Result<bool> ChangeExecutor::send_command(const PoolLocator& pool, const proto::Command& command,
@@ -257,9 +297,6 @@ Result<bool> ChangeExecutor::send_command(const PoolLocator& pool, const proto::
   if (!status && status.error().is_retryable()) {
     status.error().message.insert(0, "the change may or may not have been applied: ");
     return forward_error(status);
-  }
-  if (status && command.has_restore_snapshot()) {
-    copy_request_id(pool, Json::parse(encoded_intent).get<Intent>().request_key, timeout);
   }
   // The pool's answer stands. If the completion fails, a reconciler repeats it.
   std::ignore = complete_intent(encoded_intent, status.has_value(), timeout);
@@ -344,7 +381,6 @@ Status ChangeExecutor::complete_intent(const std::string& encoded_intent,
   if (is_applied.value_or(!is_in_cutover && intent.kind == (exists ? Change::Kind::kCreation
                                                                    : Change::Kind::kDeletion))) {
     completion.writes[intent.request_key] = std::to_string(std::time(nullptr));
-    if (intent.kind == Change::Kind::kDeletion) copy_request_id(*pool, intent.request_key, timeout);
   }
   const Result<bool> is_committed = store_.commit_transaction(completion);
   return is_committed ? Status() : forward_error(is_committed);

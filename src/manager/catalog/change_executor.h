@@ -1,6 +1,6 @@
 #pragma once
 
-#include "manager/catalog/catalog.h"
+#include "manager/catalog/change_witness.h"
 
 namespace pairstore {
 
@@ -22,8 +22,12 @@ struct Change {
 class ChangeExecutor {
  public:
   ChangeExecutor(ClusterFile& cluster_file, KeyValueStore& store, PoolGateway& pools,
-                 Catalog& catalog)
-      : cluster_file_(cluster_file), store_(store), pools_(pools), catalog_(catalog) {}
+                 Catalog& catalog, ChangeWitness& witness)
+      : cluster_file_(cluster_file),
+        store_(store),
+        pools_(pools),
+        catalog_(catalog),
+        witness_(witness) {}
 
   // Succeeds without effect if a change with the same non-empty request_id has been applied.
   Status execute_change(const Change& change, const std::string& request_id, Duration timeout);
@@ -33,8 +37,9 @@ class ChangeExecutor {
 
   // Resolves the intents that are in previous_intents and unchanged, and replaces previous_intents.
   Status resolve_abandoned_intents(StoredValues& previous_intents, Duration timeout);
-  // Resolves every intent now, and deletes those for pools that are no longer members.
-  Status resolve_all_intents(Duration timeout);
+  // Resolves the intents for pools now, and deletes those for pools that are no longer members.
+  // Fails if one of pools has the name of another intent, whose resolution would delete its entry.
+  Status resolve_intents(const std::vector<PoolLocator>& pools, Duration timeout);
   // Stores the request IDs that replicas, the pools' manager records, have and the store lacks.
   Status restore_request_ids(std::span<const Result<proto::QueryResult>> replicas);
   // Forgets the request IDs that are older than a day.
@@ -48,6 +53,15 @@ class ChangeExecutor {
   // Returns false if the change has certainly not been applied and must be attempted again.
   // Fails with kMoved if the pool lacked a volume or snapshot that the command names.
   Result<bool> attempt_change(const Change& change, const NameState& state, Duration timeout);
+  // Stores the intent, and sends the command. Returns as attempt_change() does.
+  Result<bool> apply_to_target(const Change& change, const NameState& state,
+                               const LocatedFamily& target, Duration timeout);
+  // Makes a stored intent detectably missing from every earlier backup. Returns false if the store
+  // no longer has the intent. interruption_count is the store's from before it was written.
+  Result<bool> witness_intent(const std::string& intent_key, const std::string& encoded_intent,
+                              uint64_t interruption_count, Duration timeout);
+  Status check_name_is_absent(const std::string& name, const std::vector<PoolLocator>& pools,
+                              Duration timeout);
   // Sends the command of a stored intent, and completes that. Returns as attempt_change() does.
   Result<bool> send_command(const PoolLocator& pool, const proto::Command& command,
                             const std::string& encoded_intent, Duration timeout);
@@ -60,8 +74,6 @@ class ChangeExecutor {
                                       Duration timeout);
   Result<LocatedFamily> query_target(const Result<PoolLocator>& pool, const std::string& name,
                                      Duration timeout);
-  // Lets pool restore the ID of a request that has destroyed data, and must never run again.
-  void copy_request_id(const PoolLocator& pool, const std::string& request_key, Duration timeout);
   // is_applied is the answer to the intent's command. Without one, the pool is fenced first.
   Status complete_intent(const std::string& encoded_intent, std::optional<bool> is_applied,
                          Duration timeout);
@@ -70,6 +82,7 @@ class ChangeExecutor {
   KeyValueStore& store_;
   PoolGateway& pools_;
   Catalog& catalog_;
+  ChangeWitness& witness_;
 };
 
 }  // namespace pairstore

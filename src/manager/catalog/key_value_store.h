@@ -30,6 +30,8 @@ struct Transaction {
   std::map<std::string, std::optional<std::string>> writes;  // nullopt deletes the key.
   // For a change that is wrong if any pool knows more than the store. See RecoveringStore.
   bool needs_every_pool = false;
+  // For a change that is wrong if the store lacks a volume name or a destructive request's ID.
+  bool needs_every_name = false;
   // The commit fails with kStaleRequest, instead of being sent or sent again, if the count differs.
   std::optional<uint64_t> expected_interruption_count;
 };

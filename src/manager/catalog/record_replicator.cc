@@ -8,7 +8,6 @@
 namespace pairstore {
 namespace {
 
-constexpr const char* kVersionPrefix = "versions/";
 constexpr std::array kReplicatedPrefixes{kTokenPrefix, kAbandonedCopyPrefix};
 // For a first attempt, so that an offline pool delays a change only briefly.
 constexpr Duration kFirstReplicationTimeout = std::chrono::seconds(1);
@@ -46,20 +45,6 @@ Result<StoredRecords> read_records(KeyValueStore& store) {
     for (const auto& [name, value] : *values) records[prefix + name].value = value;
   }
   return records;
-}
-
-std::map<std::string, proto::ManagerRecord> select_newest_records(
-    std::span<const Result<proto::QueryResult>> replicas) {
-  std::map<std::string, proto::ManagerRecord> newest_records;
-  for (const Result<proto::QueryResult>& replica : replicas) {
-    if (!replica) continue;
-    for (const proto::ManagerRecord& record : replica->manager_records()) {
-      if (!is_replicated_key(record.name())) continue;
-      proto::ManagerRecord& newest = newest_records[record.name()];
-      if (record.version() > newest.version()) newest = record;
-    }
-  }
-  return newest_records;
 }
 
 // Returns the transaction that reconciles key with its newest replica, if one is needed.
@@ -112,6 +97,19 @@ Status find_first_error(const std::vector<Status>& results) {
 
 }  // namespace
 
+std::map<std::string, proto::ManagerRecord> select_newest_records(
+    std::span<const Result<proto::QueryResult>> replicas) {
+  std::map<std::string, proto::ManagerRecord> newest_records;
+  for (const Result<proto::QueryResult>& replica : replicas) {
+    if (!replica) continue;
+    for (const proto::ManagerRecord& record : replica->manager_records()) {
+      proto::ManagerRecord& newest = newest_records[record.name()];
+      if (record.version() > newest.version()) newest = record;
+    }
+  }
+  return newest_records;
+}
+
 Status add_record_versions(KeyValueStore& store, Transaction& transaction) {
   std::map<std::string, std::optional<std::string>> versions;
   for (const auto& [key, value] : transaction.writes) {
@@ -132,7 +130,7 @@ Status RecordReplicator::restore_records(std::span<const Result<proto::QueryResu
     Result<StoredRecords> records = read_records(store_);
     if (!records) return forward_error(records);
     for (const auto& [key, newest] : newest_records) {
-      if (newest.version() != 0) records->try_emplace(key);
+      if (is_replicated_key(key) && newest.version() != 0) records->try_emplace(key);
     }
     for (const auto& [key, stored] : *records) {
       const auto restoration = make_restoration(key, newest_records[key], stored);

@@ -7,6 +7,11 @@
 namespace pairstore {
 
 inline constexpr const char* kTokenPrefix = "tokens/";
+inline constexpr const char* kVersionPrefix = "versions/";
+
+// Returns the highest version of each record, by name. Ignores the replicas that are errors.
+std::map<std::string, proto::ManagerRecord> select_newest_records(
+    std::span<const Result<proto::QueryResult>> replicas);
 
 // Adds a new version to transaction for each replicated key that it writes.
 Status add_record_versions(KeyValueStore& store, Transaction& transaction);

@@ -62,6 +62,8 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
   const bool is_administrator = context.credential_id == kAdministratorCredentialId;
   proto::QueryResult result;
   result.set_catalog_generation(state_.get_catalog().get_generation());
+  result.set_stores_manager_records(is_administrator &&
+                                    replication_.get_pool_feature_level() >= kThirdFeatureLevel);
   Status status;
   if (is_administrator && query->volume_name() == kHostRecordSelector) {
     std::vector<std::reference_wrapper<const proto::HostRecord>> hosts;
@@ -78,7 +80,6 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
     const auto add_record = [&](const proto::ManagerRecord& record) {
       return (*result.add_manager_records() = record).ByteSizeLong();
     };
-    result.set_stores_manager_records(true);
     status = fill_query_page(*query, std::move(records), add_record, result);
   } else {
     const auto volumes =

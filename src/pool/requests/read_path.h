@@ -2,6 +2,7 @@
 
 #include "base/task_set.h"
 #include "pool/encryption/block_cipher.h"
+#include "pool/replication.h"
 #include "pool/requests/reply_queue.h"
 #include "pool/space/space_reporter.h"
 #include "pool/state/pool_state.h"
@@ -12,8 +13,13 @@ namespace pairstore {
 class ReadPath {
  public:
   ReadPath(PoolState& state, Store& store, BlockCipher& cipher, ReplyQueue& replies,
-           const SpaceReporter& space)
-      : state_(state), store_(store), cipher_(cipher), replies_(replies), space_(space) {}
+           const SpaceReporter& space, const Replication& replication)
+      : state_(state),
+        store_(store),
+        cipher_(cipher),
+        replies_(replies),
+        space_(space),
+        replication_(replication) {}
 
   void handle_read(const RequestContext& context);
   void handle_map_allocation(const RequestContext& context);
@@ -32,6 +38,7 @@ class ReadPath {
   BlockCipher& cipher_;
   ReplyQueue& replies_;
   const SpaceReporter& space_;
+  const Replication& replication_;
   TaskSet map_tasks_;
 };
 

@@ -129,9 +129,16 @@ Status PoolState::apply_command(const JournalRecord& record) {
   if (!command) return make_malformed_record_error(record);
   shared_metadata_.reset();
   switch (command->operation_case()) {
-    case proto::JournalCommand::kHostCommand:
+    case proto::JournalCommand::kHostCommand: {
       ++metadata_version_;
-      return apply_host_command(command->host_command(), record.header);
+      const proto::Command& host_command = command->host_command();
+      Status status = apply_host_command(host_command, record.header);
+      // The operation stands even if the table is full.
+      if (status && host_command.has_success_record()) {
+        std::ignore = manager_records_.put_record(host_command.success_record());
+      }
+      return status;
+    }
     case proto::JournalCommand::kOpenSession:
       return open_session(command->open_session(), record.header.epoch);
     case proto::JournalCommand::kExpireClientId:

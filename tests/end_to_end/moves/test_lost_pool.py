@@ -7,7 +7,7 @@ import signal
 import nbd
 import pytest
 
-from cluster.etcd import delete_prefix, write_keys
+from cluster.etcd import delete_prefix, read_prefix, write_keys
 from harness.gateway import Gateway
 from harness.moves import (
     VOLUME_SIZE,
@@ -98,6 +98,30 @@ def test_restored_catalog_does_not_prefer_an_abandoned_copy(cluster, contents):
     limit_checkpoints(cluster, "pair1", "0")
     assert "is used in both" in cluster.run_dev("up", expected_status=1).stderr
     verify_contents(cluster, contents)
+
+
+def test_abandoned_copy_is_not_served_while_the_kept_one_is_offline(cluster, contents):
+    start_move_and_wait_for_commit(cluster, "pair1")
+    stop_controllers(cluster, "pair1")
+    cluster.run(*FORCED_CANCELLATION)
+    overwrite_volume(cluster, contents)
+    limit_checkpoints(cluster, "pair1", "0")
+    cluster.run_dev("up", expected_status=1)
+    cluster.run("token", "create", "confirmation")  # Copies every record to the pools.
+    cluster.run_dev("kill", "manager")
+    stop_controllers(cluster, "pair0")
+    delete_prefix(cluster, "")
+    cluster.run_dev("start", "manager")
+    refusal = cluster.run("volume", "show", "data", "--timeout", "1s", expected_status=1)
+    assert "pool pair0-a-pool0 did not answer" in refusal.stderr
+
+    cluster.run_dev("up", expected_status=1)
+    verify_contents(cluster, contents)
+    for name in sorted(contents, reverse=True):
+        cluster.run("snapshot" if "@" in name else "volume", "delete", name)
+    cluster.run("catalog", "rebuild")
+    assert cluster.run_json("volume", "show", "data")["pool"] == "pair1-a-pool0"
+    assert not read_prefix(cluster, "abandoned/")
 
 
 def test_recreated_destination_returns_the_volume_to_the_source(cluster, contents):
