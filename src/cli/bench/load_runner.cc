@@ -9,6 +9,7 @@
 #include "cli/bench/traffic_shape.h"
 #include "cli/bench/version_verifier.h"
 #include "host/client/local_machine.h"
+#include "runtime/linux/core_count.h"
 #include "runtime/linux/uring_runtime.h"
 
 namespace pairstore {
@@ -159,7 +160,7 @@ Result<LoadReport> plan_run(UringRuntime& runtime, const ClusterConfig& cluster,
   std::vector<uint64_t> range_sizes(volumes->size());
   std::ranges::transform(*volumes, range_sizes.begin(), &VolumeDescription::size_bytes);
   const Result<Workload> resolved =
-      resolve_workload(workload, range_sizes, std::thread::hardware_concurrency());
+      resolve_workload(workload, range_sizes, count_available_cores());
   if (!resolved) return forward_error(resolved);
   return LoadReport{.workload = *resolved, .volumes = *volumes};
 }

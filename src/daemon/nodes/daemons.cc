@@ -5,15 +5,16 @@
 
 #include <algorithm>
 #include <csignal>
-#include <thread>
 
 #include "config/config_file.h"
+#include "config/thread_plan.h"
 #include "config/topology.h"
 #include "controller/pool_node.h"
 #include "daemon/daemon_process.h"
 #include "daemon/nodes/cuttable_network.h"
 #include "daemon/nodes/process_monitor.h"
 #include "daemon/nodes/status_page.h"
+#include "runtime/linux/core_count.h"
 #include "runtime/linux/socket.h"
 #include "runtime/process/process_handle.h"
 #include "shelf/server/shelf_server.h"
@@ -139,7 +140,7 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options,
          .controller_index = node->node_index,
          .incarnation = incarnation,
          .master_key = *master_key,
-         .core_count = std::thread::hardware_concurrency(),
+         .core_count = count_available_cores(),
          .get_busy_time = [&runtime] { return runtime.get_busy_time(); },
          .get_unix_time = [] { return std::chrono::system_clock::now().time_since_epoch(); },
          .request_restart = [&] { return request_restart(cluster, is_restart_requested); },
@@ -191,8 +192,9 @@ Status run_shelf(const ClusterConfig& cluster, const DaemonOptions& options) {
   std::vector<std::unique_ptr<ShelfServer>> servers(node->pool_count);
   Status started =
       process.start_services(servers.size(), [&](Runtime& runtime, size_t index) -> Status {
-        auto server =
-            start_shelf_server(runtime, {&cluster, node->pair_index, index}, node->node_index);
+        const PoolLocator pool{&cluster, node->pair_index, index};
+        runtime.enable_io_threads(plan_threads(pool, count_available_cores()).shelf_io);
+        auto server = start_shelf_server(runtime, pool, node->node_index);
         if (!server) return forward_error(server);
         servers[index] = std::move(*server);
         return {};

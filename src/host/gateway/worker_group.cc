@@ -5,6 +5,7 @@
 
 #include "base/remote_task_runner.h"
 #include "host/nbd/transmission_server.h"
+#include "runtime/linux/core_count.h"
 
 namespace pairstore {
 namespace {
@@ -145,8 +146,7 @@ Result<std::unique_ptr<nbd::ConnectionServer>> start_worker_group(
     const GatewayIdentity& identity, NbdLimits limits, std::vector<MetricSource>& metric_sources) {
   // Half of the cores are left to the NBD clients.
   const size_t worker_count =
-      std::min(volumes.size(),
-               std::clamp<size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxWorkerCount));
+      std::min(volumes.size(), std::clamp<size_t>(count_available_cores() / 2, 1, kMaxWorkerCount));
   limits.total_memory_bytes /= worker_count;
   std::vector<std::vector<VolumeDescription>> volumes_by_worker(worker_count);
   for (size_t index = 0; index < volumes.size(); ++index) {

@@ -8,10 +8,13 @@ CallbackQueue::~CallbackQueue() {
   for (const Node* node = take_nodes(); node != nullptr;) delete std::exchange(node, node->next);
 }
 
-void CallbackQueue::post_callback(Callback<> callback) {
+void CallbackQueue::push_callback(Callback<> callback) {
   auto* node = new Node{.callback = std::move(callback), .next = nullptr};
   while (!newest_.compare_exchange_weak(node->next, node)) {
   }
+}
+
+void CallbackQueue::wake_blocked_loop() {
   if (is_loop_blocked_ && is_loop_blocked_.exchange(false)) wake_loop();
 }
 

@@ -20,7 +20,13 @@ class CallbackQueue {
 
   // For any thread. wake_loop() is async-signal-safe.
   void wake_loop() const { eventfd_write(event_.get(), 1); }
-  void post_callback(Callback<> callback);
+  void post_callback(Callback<> callback) {
+    push_callback(std::move(callback));
+    wake_blocked_loop();
+  }
+  // A blocked loop runs callback only after something else has woken it.
+  void push_callback(Callback<> callback);
+  void wake_blocked_loop();
 
   // For the loop.
   [[nodiscard]] int get_descriptor() const { return event_.get(); }

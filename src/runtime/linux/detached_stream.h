@@ -2,6 +2,7 @@
 
 #include "runtime/linux/file_descriptor.h"
 #include "runtime/network.h"
+#include "runtime/tls/openssl_handle.h"
 
 namespace pairstore {
 
@@ -9,15 +10,29 @@ namespace pairstore {
 struct DetachedStream {
   FileDescriptor socket;
   Address server_address;
-  Bytes input;   // Received and not consumed.
-  Bytes output;  // Queued and not sent.
+  Bytes input;                     // Plaintext that is received and not consumed.
+  Bytes output;                    // Queued for the socket and not sent.
+  OpenSslHandle<SSL> tls_session;  // Null without TLS.
+  Bytes tls_input;                 // Ciphertext that tls_session has not read.
 };
 
-// stream is an open connection of a UringRuntime. Must not be called from its handle_data().
-DetachedStream detach_stream(std::unique_ptr<Stream> stream);
+// A Stream that runs its socket on the event loop of its handler.
+class DetachableStream : public Stream {
+ public:
+  // False until the connection is established, and after it has failed.
+  [[nodiscard]] virtual bool can_detach() const = 0;
+  // Requires can_detach(). Must not be called from handle_data(). Only destruction may follow.
+  virtual DetachedStream detach() = 0;
+};
 
-// stream is an open Unix socket of a UringRuntime. Returns 0 if its peer is in a PID namespace that
-// this process cannot see.
+// stream is an open connection of a UringRuntime without I/O threads. Must not be called from its
+// handle_data().
+inline DetachedStream detach_stream(std::unique_ptr<Stream> stream) {
+  return dynamic_cast<DetachableStream&>(*stream).detach();
+}
+
+// stream is an open Unix socket of a UringRuntime without I/O threads. Returns 0 if its peer is in
+// a PID namespace that this process cannot see.
 pid_t get_peer_process_id(const Stream& stream);
 
 }  // namespace pairstore

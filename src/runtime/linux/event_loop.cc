@@ -46,7 +46,7 @@ void EventLoop::run_background_work(TimePoint wake_time, Duration event_duration
   }
   flush_sources();
   const TimePoint now = get_time();
-  busy_time_ += now - wake_time;
+  busy_time_.store(get_busy_time() + (now - wake_time), std::memory_order_relaxed);
   iteration_meter_->record_iteration(now - wake_time, now);
 }
 

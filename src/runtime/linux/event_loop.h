@@ -27,7 +27,11 @@ class EventLoop {
 
   Clock& get_clock() { return timers_; }
   [[nodiscard]] TimePoint get_time() const { return timers_.get_time(); }
-  [[nodiscard]] Duration get_busy_time() const { return busy_time_; }
+  CallbackQueue& get_callback_queue() { return callbacks_; }
+  // Thread-safe.
+  [[nodiscard]] Duration get_busy_time() const {
+    return busy_time_.load(std::memory_order_relaxed);
+  }
   [[nodiscard]] const std::shared_ptr<IterationMeter>& get_iteration_meter() const {
     return iteration_meter_;
   }
@@ -55,7 +59,7 @@ class EventLoop {
   TimerQueue timers_;
   PollPolicy poll_policy_;
   TimePoint wake_time_;
-  Duration busy_time_{};
+  std::atomic<Duration> busy_time_{};
   std::shared_ptr<IterationMeter> iteration_meter_ = std::make_shared<IterationMeter>();
   std::array<epoll_event, kMaxEventsPerIteration> event_storage_{};
   // In both lists, a source that is removed replaces its entry with a null pointer.

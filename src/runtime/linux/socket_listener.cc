@@ -93,7 +93,7 @@ Result<FileDescriptor> open_listening_socket(const Address& address) {
 
 class SocketListener final : public Listener, private EventSource {
  public:
-  using AcceptCallback = Callback<std::unique_ptr<Stream>>;
+  using AcceptCallback = Callback<std::unique_ptr<DetachableStream>>;
 
   SocketListener(EventLoop& loop, Address address, AcceptCallback on_accept)
       : EventSource(loop),
@@ -153,8 +153,9 @@ class SocketListener final : public Listener, private EventSource {
 
 }  // namespace
 
-Result<std::unique_ptr<Listener>> listen_on_socket(EventLoop& loop, const Address& address,
-                                                   Callback<std::unique_ptr<Stream>> on_accept) {
+Result<std::unique_ptr<Listener>> listen_on_socket(
+    EventLoop& loop, const Address& address,
+    Callback<std::unique_ptr<DetachableStream>> on_accept) {
   auto listener = std::make_unique<SocketListener>(loop, address, std::move(on_accept));
   if (auto status = listener->start_listening(); !status) {
     return make_error(status.error().code, "cannot listen on {}: {}", address.to_string(),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "runtime/linux/detached_stream.h"
 #include "runtime/linux/event_loop.h"
 #include "runtime/network.h"
 
@@ -8,7 +9,7 @@ namespace pairstore {
 // Blocks while a host name resolves, and listens on the first of its addresses that this machine
 // has. A Unix socket gets mode 0600, replaces a stale socket file, and is removed with the
 // Listener.
-Result<std::unique_ptr<Listener>> listen_on_socket(EventLoop& loop, const Address& address,
-                                                   Callback<std::unique_ptr<Stream>> on_accept);
+Result<std::unique_ptr<Listener>> listen_on_socket(
+    EventLoop& loop, const Address& address, Callback<std::unique_ptr<DetachableStream>> on_accept);
 
 }  // namespace pairstore

@@ -14,7 +14,7 @@ constexpr size_t kReceiveSize = 256 * kKiB;
 // From this size, copying a send into the output queue costs more than a system call of its own.
 constexpr size_t kDirectSendSize = 32 * kKiB;
 
-class SocketStream final : public Stream, private EventSource {
+class SocketStream final : public DetachableStream, private EventSource {
  public:
   SocketStream(EventLoop& loop, Address server_address)
       : EventSource(loop),
@@ -43,7 +43,9 @@ class SocketStream final : public Stream, private EventSource {
     return start_watching(socket_.get(), EPOLLIN);
   }
 
-  DetachedStream detach_socket() {
+  [[nodiscard]] bool can_detach() const override { return state_ == State::kConnected; }
+
+  DetachedStream detach() override {
     PAIRSTORE_CHECK(std::exchange(state_, State::kClosed) == State::kConnected);
     stop_watching();
     return {.socket = std::move(socket_),
@@ -257,29 +259,27 @@ class SocketStream final : public Stream, private EventSource {
 
 }  // namespace
 
-std::unique_ptr<Stream> connect_socket_stream(EventLoop& loop, Resolver& resolver,
-                                              const Address& address) {
+std::unique_ptr<DetachableStream> connect_socket_stream(EventLoop& loop, Resolver& resolver,
+                                                        const Address& address) {
   auto stream = std::make_unique<SocketStream>(loop, address);
   stream->start_connecting(resolver);
   return stream;
 }
 
-Result<std::unique_ptr<Stream>> adopt_socket_stream(EventLoop& loop, FileDescriptor socket,
-                                                    const Address& listen_address) {
+Result<std::unique_ptr<DetachableStream>> adopt_socket_stream(EventLoop& loop,
+                                                              FileDescriptor socket,
+                                                              const Address& listen_address) {
   auto stream = std::make_unique<SocketStream>(loop, listen_address);
   if (auto status = stream->adopt_socket(std::move(socket)); !status) return forward_error(status);
   return stream;
-}
-
-DetachedStream detach_stream(std::unique_ptr<Stream> stream) {
-  return dynamic_cast<SocketStream&>(*stream).detach_socket();
 }
 
 pid_t get_peer_process_id(const Stream& stream) {
   return dynamic_cast<const SocketStream&>(stream).get_peer_process_id();
 }
 
-Result<std::unique_ptr<Stream>> adopt_detached_stream(EventLoop& loop, DetachedStream detached) {
+Result<std::unique_ptr<DetachableStream>> adopt_detached_socket(EventLoop& loop,
+                                                                DetachedStream detached) {
   auto stream = std::make_unique<SocketStream>(loop, detached.server_address);
   const Status status = stream->adopt_detached_socket(std::move(detached));
   if (!status) return forward_error(status);

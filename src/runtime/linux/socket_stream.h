@@ -7,13 +7,16 @@
 
 namespace pairstore {
 
-std::unique_ptr<Stream> connect_socket_stream(EventLoop& loop, Resolver& resolver,
-                                              const Address& address);
+std::unique_ptr<DetachableStream> connect_socket_stream(EventLoop& loop, Resolver& resolver,
+                                                        const Address& address);
 
 // socket was accepted on listen_address.
-Result<std::unique_ptr<Stream>> adopt_socket_stream(EventLoop& loop, FileDescriptor socket,
-                                                    const Address& listen_address);
+Result<std::unique_ptr<DetachableStream>> adopt_socket_stream(EventLoop& loop,
+                                                              FileDescriptor socket,
+                                                              const Address& listen_address);
 
-Result<std::unique_ptr<Stream>> adopt_detached_stream(EventLoop& loop, DetachedStream detached);
+// Requires that detached has no TLS session. The stream is paused.
+Result<std::unique_ptr<DetachableStream>> adopt_detached_socket(EventLoop& loop,
+                                                                DetachedStream detached);
 
 }  // namespace pairstore

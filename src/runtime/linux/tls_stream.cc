@@ -11,10 +11,10 @@ constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 // OpenSSL reads twice for each record.
 constexpr int kMaxTransportReadCount = 256;
 
-class TlsStream final : public Stream, private StreamHandler {
+class TlsStream final : public DetachableStream, private StreamHandler {
  public:
-  TlsStream(EventLoop& loop, std::unique_ptr<Stream> transport, OpenSslHandle<SSL> session,
-            Address server_address)
+  TlsStream(EventLoop& loop, std::unique_ptr<DetachableStream> transport,
+            OpenSslHandle<SSL> session, Address server_address)
       : clock_(loop.get_clock()),
         transport_(std::move(transport)),
         session_(std::move(session)),
@@ -27,7 +27,29 @@ class TlsStream final : public Stream, private StreamHandler {
     BIO_set_data(bio, this);
     SSL_set_bio(session_.get(), bio, bio);
     transport_->set_handler(*this);
+  }
+
+  void start_handshake() {
     if (SSL_is_server(session_.get()) == 0) SSL_do_handshake(session_.get());
+  }
+
+  void continue_session(ByteSpan plaintext) {
+    is_established_ = is_paused_ = true;
+    input_->append_bytes(plaintext);
+  }
+
+  // During an incomplete key update, the flush in detach() could fail unnoticed.
+  [[nodiscard]] bool can_detach() const override {
+    return is_established_ && !failure_timer_ && SSL_is_init_finished(session_.get()) == 1;
+  }
+
+  DetachedStream detach() override {
+    flush_output();
+    is_established_ = false;
+    DetachedStream detached = transport_->detach();
+    detached.tls_session = std::move(session_);
+    detached.tls_input = std::exchange(detached.input, copy_bytes(input_->get_bytes()));
+    return detached;
   }
 
   ~TlsStream() override { flush_output(); }
@@ -190,7 +212,7 @@ class TlsStream final : public Stream, private StreamHandler {
   }
 
   Clock& clock_;
-  std::unique_ptr<Stream> transport_;  // Null once handle_close() has been called.
+  std::unique_ptr<DetachableStream> transport_;  // Null once handle_close() has been called.
   OpenSslHandle<SSL> session_;
   Address server_address_;
   StreamHandler* handler_ = nullptr;
@@ -208,11 +230,25 @@ class TlsStream final : public Stream, private StreamHandler {
 
 }  // namespace
 
-std::unique_ptr<Stream> create_tls_stream(EventLoop& loop, std::unique_ptr<Stream> transport,
-                                          OpenSslHandle<SSL> session,
-                                          const Address& server_address) {
-  return std::make_unique<TlsStream>(loop, std::move(transport), std::move(session),
-                                     server_address);
+std::unique_ptr<DetachableStream> create_tls_stream(EventLoop& loop,
+                                                    std::unique_ptr<DetachableStream> transport,
+                                                    OpenSslHandle<SSL> session,
+                                                    const Address& server_address) {
+  auto stream =
+      std::make_unique<TlsStream>(loop, std::move(transport), std::move(session), server_address);
+  stream->start_handshake();
+  return stream;
+}
+
+std::unique_ptr<DetachableStream> continue_tls_stream(EventLoop& loop,
+                                                      std::unique_ptr<DetachableStream> transport,
+                                                      OpenSslHandle<SSL> session,
+                                                      const Address& server_address,
+                                                      ByteSpan plaintext) {
+  auto stream =
+      std::make_unique<TlsStream>(loop, std::move(transport), std::move(session), server_address);
+  stream->continue_session(plaintext);
+  return stream;
 }
 
 }  // namespace pairstore

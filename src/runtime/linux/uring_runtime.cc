@@ -7,9 +7,9 @@
 
 #include "runtime/linux/disk_space.h"
 #include "runtime/linux/files.h"
+#include "runtime/linux/io_thread_group.h"
 #include "runtime/linux/socket_listener.h"
-#include "runtime/linux/socket_stream.h"
-#include "runtime/linux/tls_stream.h"
+#include "runtime/linux/stream_adoption.h"
 #include "runtime/linux/uring_disk_file.h"
 #include "runtime/linux/worker_monitor.h"
 #include "runtime/linux/worker_thread.h"
@@ -83,29 +83,40 @@ class LinuxRuntime final : public UringRuntime {
     return loop_.get_clock().create_timer(std::move(on_expiry));
   }
 
+  void enable_io_threads(IoThreadOptions options) override {
+    if (options.thread_count > 0 && !io_threads_) io_threads_.emplace(*this, loop_, options);
+  }
+
   std::unique_ptr<Stream> connect(const Address& address) override {
     auto stream = connect_socket_stream(loop_, resolver_, address);
-    if (!address.tls) return stream;
-    return create_tls_stream(loop_, std::move(stream), create_client_session(*address.tls),
-                             address);
+    if (address.tls) {
+      stream =
+          create_tls_stream(loop_, std::move(stream), create_client_session(*address.tls), address);
+    }
+    return share_with_io_threads(std::move(stream), /*is_paused=*/false);
   }
 
   Result<std::unique_ptr<Listener>> listen(const Address& address,
                                            Callback<std::unique_ptr<Stream>> on_accept) override {
-    if (!address.tls) return listen_on_socket(loop_, address, std::move(on_accept));
-    auto context = create_server_context(*address.tls);
+    Result<OpenSslHandle<SSL_CTX>> context;
+    if (address.tls) context = create_server_context(*address.tls);
     if (!context) return forward_error(context);
-    auto accept_with_tls = [this, address, context = std::move(*context),
-                            on_accept =
-                                std::move(on_accept)](std::unique_ptr<Stream> stream) mutable {
-      on_accept(
-          create_tls_stream(loop_, std::move(stream), create_server_session(*context), address));
+    auto accept_stream = [this, address, context = std::move(*context),
+                          on_accept = std::move(on_accept)](
+                             std::unique_ptr<DetachableStream> stream) mutable {
+      if (context) {
+        stream =
+            create_tls_stream(loop_, std::move(stream), create_server_session(*context), address);
+      }
+      on_accept(share_with_io_threads(std::move(stream), /*is_paused=*/false));
     };
-    return listen_on_socket(loop_, address, std::move(accept_with_tls));
+    return listen_on_socket(loop_, address, std::move(accept_stream));
   }
 
   Result<std::unique_ptr<Stream>> adopt_stream(DetachedStream detached) override {
-    return adopt_detached_stream(loop_, std::move(detached));
+    auto stream = adopt_detached_stream(loop_, std::move(detached));
+    if (!stream) return forward_error(stream);
+    return share_with_io_threads(std::move(*stream), /*is_paused=*/true);
   }
 
   Result<std::unique_ptr<DiskFile>> open_disk_file(const std::string& path,
@@ -159,8 +170,15 @@ class LinuxRuntime final : public UringRuntime {
     CallbackQueue& queue_;
   };
 
+  std::unique_ptr<Stream> share_with_io_threads(std::unique_ptr<DetachableStream> stream,
+                                                bool is_paused) {
+    if (!io_threads_) return stream;
+    return io_threads_->add_stream(std::move(stream), is_paused);
+  }
+
   void run_iteration(Duration max_wait) {
     loop_.run_iteration(max_wait);
+    if (io_threads_) io_threads_->place_streams();
     if (progress_counter_ != nullptr && get_wake_time() >= next_progress_time_) report_progress();
   }
 
@@ -180,6 +198,7 @@ class LinuxRuntime final : public UringRuntime {
   WorkerMonitor workers_;
   std::shared_ptr<WorkerMonitor::ProgressCounter>
       counter_for_parent_;  // Null unless it is a worker.
+  std::optional<IoThreadGroup> io_threads_;
 };
 
 }  // namespace

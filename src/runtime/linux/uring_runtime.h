@@ -40,7 +40,7 @@ class UringRuntime : public Runtime {
   // Thread-safe. Runs callback from the event loop, in the order of the calls.
   virtual void post(Callback<> callback) = 0;
 
-  // The total time in which the loop has neither waited nor polled.
+  // Thread-safe. The total time in which the loop has neither waited nor polled.
   [[nodiscard]] virtual Duration get_busy_time() const = 0;
   // The longest iteration of the loop or of its workers in the last one to two minutes.
   [[nodiscard]] virtual Duration get_longest_iteration() const = 0;

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <list>
+
+#include "base/lifetime_guard.h"
+#include "runtime/linux/event_loop.h"
+#include "runtime/linux/remote_stream.h"
+
+namespace pairstore {
+
+// A Stream whose socket and TLS can move between its event loop and an I/O thread. The handler
+// always runs on the event loop, so it gets no input after it has paused or destroyed the stream.
+class MovableStream final : public Stream, private StreamHandler, private EventSource {
+ public:
+  using Registry = std::list<MovableStream*>;
+
+  // registry holds this object for as long as it exists.
+  MovableStream(EventLoop& loop, Registry& registry, std::unique_ptr<DetachableStream> stream,
+                bool is_paused);
+  MovableStream(const MovableStream&) = delete;
+  MovableStream& operator=(const MovableStream&) = delete;
+  ~MovableStream() override;
+
+  void set_handler(StreamHandler& handler) override { handler_ = &handler; }
+  void send(std::span<const ByteSpan> parts) override;
+  [[nodiscard]] size_t get_queued_bytes() const override;
+  void set_reading_paused(bool is_paused) override;
+  [[nodiscard]] std::string get_peer_host() const override;
+
+  // Null for the event loop.
+  [[nodiscard]] WorkerLoop* get_thread() const {
+    return remote_ ? &remote_->get_thread() : nullptr;
+  }
+  // Does nothing unless the connection is established. Must not be called from a handler.
+  void move_to_thread(WorkerLoop* thread);
+
+  // A moving sum of the transferred bytes, in which each system call counts as further bytes.
+  [[nodiscard]] uint64_t get_load() const { return load_; }
+  void set_load(uint64_t load) { load_ = load; }
+
+ private:
+  // From local_.
+  size_t handle_data(ByteSpan data) override;
+  void handle_drain() override { handler_->handle_drain(); }
+  void handle_close(const Error& error) override { handler_->handle_close(error); }
+
+  void handle_events(uint32_t /*epoll_events*/) override {}
+  void flush_output() override;
+
+  void recall_stream();
+  void handle_remote_change();
+  // These return false if the handler has destroyed this object.
+  bool deliver_remote_input();
+  bool deliver_bytes(ByteSpan new_bytes);
+  [[nodiscard]] bool must_report_close() const;
+
+  EventLoop& loop_;
+  Registry& registry_;
+  Registry::iterator registry_entry_;
+  StreamHandler* handler_ = nullptr;
+  bool is_paused_;
+  uint64_t load_ = 0;
+  std::unique_ptr<DetachableStream> local_;  // Null unless the socket is on the event loop.
+
+  // The remaining members apply while local_ is null.
+  std::optional<RemoteStream> remote_;
+  std::string peer_host_;
+  ChunkList output_;                  // Of this iteration.
+  std::shared_ptr<ByteQueue> input_;  // Shared, because handle_data() may destroy this object.
+  std::optional<Error> close_error_;  // Until it is reported.
+  std::unique_ptr<Timer> change_timer_;
+  bool has_resumed_ = false;  // input_ must be presented again.
+  bool is_drain_expected_ = false;
+  bool is_drain_urgent_ = false;
+  LifetimeGuard lifetime_;
+};
+
+}  // namespace pairstore

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <mutex>
+
+#include "runtime/linux/callback_queue.h"
+#include "runtime/linux/chunk_list.h"
+#include "runtime/linux/detached_stream.h"
+#include "runtime/worker_loop.h"
+
+namespace pairstore {
+
+// A connection whose socket and TLS run on an I/O thread. The public methods are for the parent
+// loop, which learns of input, of sent output and of the end of the connection from on_change.
+class RemoteStream {
+ public:
+  // The I/O thread stops reading while this much input waits for take_input().
+  static constexpr size_t kMaxInputSize = 256 * kKiB;
+
+  // on_change runs on the parent, whose queue is parent_queue, also after this object's
+  // destruction.
+  RemoteStream(WorkerLoop& thread, CallbackQueue& parent_queue, DetachedStream stream,
+               std::function<void()> on_change);
+  RemoteStream(const RemoteStream&) = delete;
+  RemoteStream& operator=(const RemoteStream&) = delete;
+  // The I/O thread closes the socket after one attempt to send the queued bytes.
+  ~RemoteStream();
+
+  [[nodiscard]] WorkerLoop& get_thread() const { return thread_; }
+
+  // Unless is_drain_urgent, the drain of these bytes does not wake a blocked parent.
+  void send_bytes(ChunkList bytes, bool is_drain_urgent);
+  [[nodiscard]] size_t get_queued_bytes() const;
+
+  ChunkList take_input();
+  [[nodiscard]] bool has_input() const;
+  // Once it returns an error, no further input arrives. Arms the next call of on_change.
+  std::optional<Error> poll_close_error();
+
+  // Blocks until the I/O thread has released the connection, or returns nullopt if that has ended.
+  // The result includes the input that has not been taken. Only destruction may follow a success.
+  std::optional<DetachedStream> recall_stream();
+
+ private:
+  class Pump;
+
+  WorkerLoop& thread_;
+  std::unique_ptr<Pump> pump_;
+  uint64_t posted_bytes_;
+};
+
+}  // namespace pairstore
