@@ -19,7 +19,7 @@ Only the last two were built. The times are for 9,000 creations on 40 pairs with
 | A second copy of each name in another pair | Needs tombstones, and a proof that the copy is complete. |
 | etcd's revision in another pair | Revisions start again after a restore. |
 | A counter for each pair, in etcd and in a pool of another pair | 28.6 and 38.1 s: each creation makes six requests to etcd instead of three. It also allowed changes after a real restore, if the offline pair had none. |
-| One counter, in etcd and in pools of any two pairs | Chosen. Concurrent changes share an increment, but each waits for it: 44.2 and 31.8 s, against 24.6 s without, at a load of 36 to 54. |
+| One counter, in etcd and in pools of any two pairs | Chosen. Concurrent changes share an increment, but each waits for it: 44.2, 31.8, 35.8 and 51.6 s, against 24.6 and 27.8 s without, at a load of 36 to 64. That is no measured gain over the row above. An increment is five round trips in a row; a cached counter and concurrent commands would leave three. |
 
 The writer may choose any two pairs, so the reader needs all but one. With only two pairs, the survivor would
 have to refuse changes, so such a cluster has no counter.

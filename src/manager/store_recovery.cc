@@ -84,21 +84,26 @@ Status StoreRecovery::attempt_recovery(RecoveryLevel& level, Duration timeout) {
       level, has_majority || members.empty() ? RecoveryLevel::kMajority : RecoveryLevel::kOnePool);
 
   // 3. With every pool, or the proof that the store is not old, make the volume names exact.
-  if (!availability && level == RecoveryLevel::kEveryName) return availability;
-  status = membership->check_pairs_are_configured();
-  if (!status) return status;
-  if (!availability) status = check_offline_pools(members, online_members);
-  if (status) status = recover_volume_names(online_members);
-  if (status) level = availability ? RecoveryLevel::kEveryPool : RecoveryLevel::kEveryName;
-  if (status || availability) return status ? availability : status;
-  return make_error(ErrorCode::kUnavailable, "{}; {}", availability.error().message,
-                    status.error().message);
+  if (availability) {
+    status = recover_volume_names(members);
+    if (status) level = RecoveryLevel::kEveryPool;
+    return status;
+  }
+  if (level == RecoveryLevel::kEveryName) return availability;
+  status = recover_without_offline_pair(*membership, online_members);
+  if (!status) {
+    return make_error(ErrorCode::kUnavailable, "{}; {}", availability.error().message,
+                      status.error().message);
+  }
+  level = RecoveryLevel::kEveryName;
+  return availability;
 }
 
-Status StoreRecovery::check_offline_pools(const std::vector<PoolLocator>& members,
-                                          const std::vector<PoolLocator>& online_pools) {
+Status StoreRecovery::recover_without_offline_pair(const Membership& membership,
+                                                   const std::vector<PoolLocator>& online_pools) {
+  if (Status configured = membership.check_pairs_are_configured(); !configured) return configured;
   std::set<std::string> offline_pairs;
-  for (const PoolLocator& member : members) {
+  for (const PoolLocator& member : membership.list_member_pools()) {
     const bool is_online = std::ranges::any_of(online_pools, [&](const PoolLocator& pool) {
       return pool.get_pool().name == member.get_pool().name;
     });
@@ -108,9 +113,10 @@ Status StoreRecovery::check_offline_pools(const std::vector<PoolLocator>& member
     return make_error(ErrorCode::kUnavailable, "{} pairs have a pool that does not answer",
                       offline_pairs.size());
   }
-  return witness_.check_store_is_current(
+  const Status status = witness_.check_store_is_current(
 
       pools_.query_pools(online_pools, kManagerRecordSelector, kRecoveryTimeout));
+  return status ? recover_volume_names(online_pools) : status;
 }
 
 Status StoreRecovery::recover_volume_names(const std::vector<PoolLocator>& pools) {

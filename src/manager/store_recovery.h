@@ -51,10 +51,10 @@ class StoreRecovery {
   Progress get_progress(const StoreEpoch& epoch);
   // Raises level as far as the pools that answer within timeout allow.
   Status attempt_recovery(RecoveryLevel& level, Duration timeout);
-  // Succeeds if the members that are not among online_pools belong to one pair, and the others
+  // Fails unless the members that are not among online_pools belong to one pair, and the others
   // prove that the store knows their names.
-  Status check_offline_pools(const std::vector<PoolLocator>& members,
-                             const std::vector<PoolLocator>& online_pools);
+  Status recover_without_offline_pair(const Membership& membership,
+                                      const std::vector<PoolLocator>& online_pools);
   Status recover_volume_names(const std::vector<PoolLocator>& pools);
 
   ClusterFile& cluster_file_;
