@@ -15,6 +15,7 @@ struct Manager {
           std::unique_ptr<UringRuntime> runtime)
       : cluster_file(std::move(config)),
         pools(std::move(runtime)),
+        unrecovered_store(*key_value_store),
         // Without managers, the store is new and private to one command.
         store(cluster_file.load_config().managers.empty()
                   ? std::move(key_value_store)
@@ -23,6 +24,8 @@ struct Manager {
 
   ClusterFile cluster_file;
   PoolGateway pools;
+  // Can be outdated, but is readable while no pool exists. store owns it.
+  KeyValueStore& unrecovered_store;
   const std::unique_ptr<KeyValueStore> store;
   Catalog catalog{cluster_file, *store, pools};
   ChangeWitness witness{cluster_file, *store, pools};

@@ -39,6 +39,18 @@ def wait_for_creation_request(cluster):
                in cluster.run("status", expected_status=None).stdout, "status names the command")
 
 
+def test_new_deployment_creates_its_first_pools(unstarted_cluster):
+    cluster = unstarted_cluster.start(**SIZES)
+    cluster.stop()
+    nodes = (*NODES, "etcd", "manager")
+    for node in nodes:
+        shutil.rmtree(cluster.directory / node)
+    cluster.run_dev("start", *nodes)
+    assert cluster.run("pool", "create", "pair0").stdout.count("is created") == 2
+    fill_volume(cluster, cluster.create_volume("db", size="1M"), CONTENTS)
+    assert has_contents(cluster, "db", CONTENTS)
+
+
 def test_nodes_that_start_before_their_mounts_create_nothing(unstarted_cluster):
     cluster = unstarted_cluster.start(**SIZES)
     fill_volume(cluster, cluster.create_volume("db", size="1M"), CONTENTS)
@@ -46,6 +58,8 @@ def test_nodes_that_start_before_their_mounts_create_nothing(unstarted_cluster):
     assert "'pair9'" in cluster.run("pool", "create", "pair9", expected_status=1).stderr
 
     start_with_empty_directories(cluster)
+    cluster.run_dev("kill", "manager")
+    cluster.run_dev("start", "manager")
     wait_for_creation_request(cluster)
     for pool, evidence in (("pair0-a-pool0", "volume 'db'"), ("pair0-b-pool0", "pair0 is active")):
         error = cluster.run("pool", "create", pool, expected_status=1).stderr

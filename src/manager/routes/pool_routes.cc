@@ -12,12 +12,15 @@ Result<bool> is_existing_pool(Manager& manager, const PoolLocator& pool, Duratio
 
 // Describes why the catalog shows that the empty pool has existed. Empty if it does not.
 Result<std::string> find_earlier_use(Manager& manager, const PoolLocator& pool, Duration timeout) {
-  const Result<StoredValues> entries = manager.store->read_prefix(kVolumePrefix);
+  // The recovery of the store needs a pool, and this may be the first.
+  KeyValueStore& store = manager.unrecovered_store;
+  const Result<StoredValues> entries = store.read_prefix(kVolumePrefix);
   if (!entries) return forward_error(entries);
   for (const auto& [name, entry] : *entries) {
     if (entry.value == pool.get_pool().name) return fmt::format("it held the volume '{}'", name);
   }
-  const Result<Membership> membership = manager.catalog.read_membership();
+  const Result<Membership> membership =
+      Catalog(manager.cluster_file, store, manager.pools).read_membership();
   if (!membership) return forward_error(membership);
   const std::string& pair_name = pool.get_pair().name;
   const PairState state = membership->get_state(pair_name);
