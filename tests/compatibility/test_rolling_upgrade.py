@@ -101,3 +101,25 @@ def test_half_upgraded_pair_survives_the_crash_of_either_controller(
         wait_for_progress(cluster, writers)
     for writer in writers:
         writer.verify_contents()
+
+
+def test_old_controller_loads_a_checkpoint_after_a_gateways_session_has_expired(
+        unstarted_cluster, unstarted_released):
+    cluster = unstarted_cluster
+    released = unstarted_released.start(settings={**DEPLOYED_SETTINGS, "session.expiry": "2s"})
+    released.create_volume("data")
+    cluster.run_dev("kill", "pair0-a", "manager")
+    cluster.run_dev("start", "pair0-a")
+    wait_for_redundancy(cluster)
+    cluster.run("takeover", "pair0-b")
+    with Gateway(cluster, ["data"]) as gateway:
+        gateway.connect("data").pwrite(b"a" * 4096, 0)
+    cluster.wait_for_pools("pair0-a", session_count=0, journal_used_bytes=0)
+
+    cluster.run_dev("kill", "pair0-b")
+    released.run_dev("start", "pair0-b")
+    wait_for_redundancy(cluster)
+    cluster.run_dev("kill", "pair0-a")
+    cluster.wait_for_pools(state="online", current_owner="pair0-b")
+    with Gateway(cluster, ["data"]) as gateway:
+        assert gateway.connect("data").pread(4096, 0) == b"a" * 4096

@@ -282,6 +282,8 @@ void PoolState::seal_generation(const JournalPosition& end) {
   }
   proto::PoolMetadata sessions;
   sessions_.save(sessions);
+  // Below feature level 3 the partner may run f8caeae, which refuses a checkpoint with this field.
+  if (!access_.has_typed_writers()) sessions.clear_ended_sessions();
   generations_.back().end = end;
   generations_.back().metadata = {shared_metadata_, sessions.SerializeAsString()};
   generations_.push_back({.begin_offset = end.offset});
