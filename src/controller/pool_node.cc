@@ -1,6 +1,7 @@
 #include "controller/pool_node.h"
 
 #include "base/audit.h"
+#include "config/thread_plan.h"
 #include "controller/admin_service.h"
 #include "frontend/native/host_service.h"
 #include "frontend/nvme/target.h"
@@ -66,6 +67,8 @@ class Services {
     listeners_.push_back(std::move(*listener));
     return {};
   }
+
+  StoreWorker& get_store_worker() { return store_worker_; }
 
   Status listen_for_nvme() { return nvme_target_.listen(); }
 
@@ -143,10 +146,19 @@ class ControllerPoolNode final : public PoolNode {
   explicit ControllerPoolNode(JournalRegion journal) : journal_(std::move(journal)) {}
 
   Status start(Runtime& runtime, Network& link_network, const PoolNodeOptions& options) {
+    const ThreadPlan plan = plan_threads(options.pool, options.core_count);
+    runtime.enable_io_threads(plan.pool_loop_io);
     auto worker = runtime.start_worker();
     if (!worker) return forward_error(worker);
+    (*worker)->post_to_worker(
+        [&loop = **worker, plan] { loop.get_runtime().enable_io_threads(plan.worker_io); });
     services_ =
         std::make_unique<Services>(runtime, link_network, options, journal_, std::move(*worker));
+    for (size_t index = 0; index < plan.reader_count; ++index) {
+      auto reader = runtime.start_worker();
+      if (!reader) return forward_error(reader);
+      services_->get_store_worker().add_reader(std::move(*reader), options.pool);
+    }
     const size_t index = options.controller_index;
     Status status = services_->listen(
         runtime, runtime, get_controller_endpoint(options.pool, index), /*is_link=*/false);

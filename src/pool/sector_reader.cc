@@ -17,19 +17,49 @@ struct Resolution {
 // The store reads and the journal repairs that one request awaits. Blocks that the journal has in
 // part are read whole, so the journal's sectors are set aside first: the ring may free them before
 // the store answers.
-struct PendingRead {
+struct PendingRead : std::enable_shared_from_this<PendingRead> {
   struct SavedSector {
     std::byte* destination;
     std::array<std::byte, kSectorSize> data;
   };
 
+  PendingRead(Store& source, const SectorRead& sector_read, Callback<Status> callback)
+      : store(source), read(sector_read), on_complete(std::move(callback)) {}
+
+  // If is_only_part, nothing else writes to read.blocks, so the store's thread also decrypts them.
+  void start_store_read(StoreRead store_read, bool is_only_part) {
+    ++part_count;
+    if (is_only_part && !read.ciphers.empty()) {
+      store_read.transform = [this](size_t thread_index) { decrypt_blocks(thread_index); };
+    }
+    store_read.on_complete = [self = shared_from_this()](const Status& read_status) {
+      self->finish_part(read_status);
+    };
+    store.start_read(std::move(store_read));
+  }
+
   void finish_part(const Status& read_status) {
     if (!read_status) status = read_status;
     if (--part_count > 0) return;
+    if (!is_decrypted && status && !read.ciphers.empty()) {
+      start_store_read({}, /*is_only_part=*/true);
+      return;
+    }
+    if (!is_decrypted) restore_saved_sectors();
+    on_complete(status);
+  }
+
+  void decrypt_blocks(size_t thread_index) {
+    restore_saved_sectors();
+    read.ciphers[thread_index].decrypt_blocks(read.lineage_id, read.offset / kBlockSize,
+                                              read.blocks);
+    is_decrypted = true;
+  }
+
+  void restore_saved_sectors() const {
     for (const SavedSector& sector : saved_sectors) {
       std::memcpy(sector.destination, sector.data.data(), kSectorSize);
     }
-    on_complete(status);
   }
 
   void save_sector(std::byte* destination, ByteSpan data) {
@@ -37,8 +67,11 @@ struct PendingRead {
     copy_into(saved_sectors.back().data, data);
   }
 
+  Store& store;
+  SectorRead read;
   std::vector<SavedSector> saved_sectors;  // A later one replaces an earlier one.
   size_t part_count = 1;
+  bool is_decrypted = false;
   Status status;
   Callback<Status> on_complete;
 };
@@ -138,8 +171,7 @@ uint64_t read_sectors(const PoolState& state, Store& store, const SectorRead& re
                       Callback<Status> on_complete) {
   const Resolution resolution = resolve_sectors(state, read);
   const auto& blocks = resolution.blocks;
-  const auto pending = std::make_shared<PendingRead>();
-  pending->on_complete = std::move(on_complete);
+  const auto pending = std::make_shared<PendingRead>(store, read, std::move(on_complete));
 
   uint64_t required_offset = state.get_read_barrier_offset();
   const auto copy_sectors = [&](SectorRef ref, MutableByteSpan destination) {
@@ -166,17 +198,19 @@ uint64_t read_sectors(const PoolState& state, Store& store, const SectorRead& re
     }
   }
 
+  bool has_other_parts = pending->part_count > 1;
   for (size_t first = 0; first < blocks.size(); ++first) {
     size_t count = 0;
     while (first + count < blocks.size() && has_absent_sector(blocks[first + count])) ++count;
     if (count == 0) continue;
-    ++pending->part_count;
-    store.read_sectors({.volume_id = resolution.store_volume_id,
-                        .first_block = (read.offset / kBlockSize) + first,
-                        .block_count = count},
-                       list_present_sectors(std::span(blocks).subspan(first, count)),
-                       read.blocks.subspan(first * kBlockSize, count * kBlockSize),
-                       [pending](const Status& status) { pending->finish_part(status); });
+    const auto later_blocks = std::span(blocks).subspan(first + count);
+    const bool is_only_part = !std::exchange(has_other_parts, true) &&
+                              std::ranges::none_of(later_blocks, has_absent_sector);
+    pending->start_store_read(
+        {.range = {resolution.store_volume_id, (read.offset / kBlockSize) + first, count},
+         .unneeded_sectors = list_present_sectors(std::span(blocks).subspan(first, count)),
+         .destination = read.blocks.subspan(first * kBlockSize, count * kBlockSize)},
+        is_only_part);
     first += count;
   }
   pending->finish_part({});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pool/encryption/block_cipher.h"
 #include "pool/state/pool_state.h"
 
 namespace pairstore {
@@ -15,6 +16,10 @@ struct SectorRead {
   // For a read of one block. If set, it receives the journal's sectors that have no intact copy,
   // and those do not fail the read.
   SectorMask* lost_sectors = nullptr;
+  // Unless it is empty, a successful read decrypts the blocks. It has one cipher for each thread
+  // index of StoreRead::transform.
+  std::span<BlockCipher> ciphers;
+  VolumeId lineage_id = 0;
 };
 
 SectorMask get_absent_sectors(const BlockRefs& refs);

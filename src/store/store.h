@@ -45,6 +45,17 @@ static_assert(kSectorsPerBlock == 8);
 // One mask for each block of a range. Empty if all of them are 0.
 using SectorMasks = absl::InlinedVector<SectorMask, 16>;
 
+struct StoreRead {
+  BlockRange range;  // Can be empty, for a read that only runs transform.
+  // They cannot fail the read, and their contents in destination are unspecified.
+  SectorMasks unneeded_sectors;
+  MutableByteSpan destination;  // Stays valid until on_complete runs or is destroyed.
+  // Optional. If the read succeeds, it runs before on_complete, possibly on another thread. Its
+  // argument is 0 on the caller's thread, and up to Store::get_reader_count() on the others.
+  Callback<size_t /*thread_index*/> transform;
+  Callback<Status> on_complete;
+};
+
 struct BlockWrite {
   VolumeId volume_id;
   uint64_t block_index;
@@ -130,14 +141,17 @@ class Store {
   // Returns the metadata of the checkpoint that was opened. Called before any write_checkpoint().
   virtual Task<Result<Bytes>> read_metadata() = 0;
 
-  // Fills destination, which stays valid until on_complete runs or is destroyed. on_complete may
-  // run inside the call. Each block comes from the checkpoint that was the last confirmed one at
-  // the time of the call, unless a later batch writes or zeroes it: then it may have that value.
-  // The unneeded_sectors cannot fail the read, and their contents in destination are unspecified.
-  virtual void read_sectors(BlockRange range, SectorMasks unneeded_sectors,
-                            MutableByteSpan destination, Callback<Status> on_complete) = 0;
+  // The read's callbacks may run inside the call. Each block comes from the checkpoint that was the
+  // last confirmed one at the time of the call, unless a later batch writes or zeroes it: then it
+  // may have that value.
+  virtual void start_read(StoreRead read) = 0;
+  void read_sectors(BlockRange range, SectorMasks unneeded_sectors, MutableByteSpan destination,
+                    Callback<Status> on_complete) {
+    start_read({range, std::move(unneeded_sectors), destination, nullptr, std::move(on_complete)});
+  }
+  [[nodiscard]] virtual size_t get_reader_count() const { return 0; }
   void read_blocks(BlockRange range, MutableByteSpan destination, Callback<Status> on_complete) {
-    read_sectors(range, {}, destination, std::move(on_complete));
+    start_read({.range = range, .destination = destination, .on_complete = std::move(on_complete)});
   }
 
   // Returns the parts of range that hold data, in order, from the same checkpoints as

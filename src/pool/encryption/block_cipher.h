@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "pool/encryption/pool_key.h"
 
@@ -19,6 +20,10 @@ class BlockCipher {
   // Without a key, data is stored as it is.
   explicit BlockCipher(const std::optional<PoolKey>& key);
 
+  // Returns count independent ciphers with the same key, each for one thread, or none without a
+  // key.
+  [[nodiscard]] std::vector<BlockCipher> create_copies(size_t count) const;
+
   // offset is in the volume. It and the size are multiples of kSectorSize.
   void encrypt_sectors(VolumeId lineage_id, uint64_t offset, ByteSpan plaintext,
                        MutableByteSpan ciphertext);
@@ -29,6 +34,7 @@ class BlockCipher {
   void set_tweak(VolumeId lineage_id, uint64_t block_index);
   void encrypt_block(ByteSpan plaintext, MutableByteSpan ciphertext);
 
+  std::optional<PoolKey> key_;
   // From libgcrypt, whose XTS uses the vector AES instructions, unlike that of OpenSSL 3.0.
   std::shared_ptr<gcry_cipher_handle> cipher_;
 };

@@ -20,22 +20,22 @@ void ReadPath::handle_read(const RequestContext& context) {
 
   const uint64_t buffer_size = get_block_range(request).block_count * kBlockSize;
   const auto reply = std::make_shared<ReadReply>(context, buffer_size);
-  const auto on_complete = [this, reply,
-                            lineage_id = (*volume)->lineage_id()](const Status& status) {
+  const auto on_complete = [this, reply](const Status& status) {
     if (!status) {
       replies_.set_read_result(*reply, forward_error(status));
       return;
     }
     const HostRequest& read = reply->context.request;
     const MutableByteSpan blocks = reply->buffer.get_bytes();
-    cipher_.decrypt_blocks(lineage_id, read.offset / kBlockSize, blocks);
     replies_.set_read_result(*reply, blocks.subspan(read.offset % kBlockSize, read.length));
   };
   const SectorRead read{.volume_id = request.volume_id,
                         .offset = request.offset,
                         .length = request.length,
                         .generation_count = state_.get_generations().size(),
-                        .blocks = reply->buffer.get_bytes()};
+                        .blocks = reply->buffer.get_bytes(),
+                        .ciphers = ciphers_,
+                        .lineage_id = (*volume)->lineage_id()};
   const uint64_t required_offset = read_sectors(state_, store_, read, on_complete);
   replies_.hold_read_reply(reply, required_offset);
 }

@@ -12,11 +12,11 @@ namespace pairstore {
 // Answers the requests that change nothing. Each sees the pool as it is when the request arrives.
 class ReadPath {
  public:
-  ReadPath(PoolState& state, Store& store, BlockCipher& cipher, ReplyQueue& replies,
+  ReadPath(PoolState& state, Store& store, const BlockCipher& cipher, ReplyQueue& replies,
            const SpaceReporter& space, const Replication& replication)
       : state_(state),
         store_(store),
-        cipher_(cipher),
+        ciphers_(cipher.create_copies(1 + store.get_reader_count())),
         replies_(replies),
         space_(space),
         replication_(replication) {}
@@ -35,7 +35,7 @@ class ReadPath {
 
   PoolState& state_;
   Store& store_;
-  BlockCipher& cipher_;
+  std::vector<BlockCipher> ciphers_;  // See SectorRead::ciphers.
   ReplyQueue& replies_;
   const SpaceReporter& space_;
   const Replication& replication_;

@@ -20,25 +20,17 @@ std::unexpected<Error> make_lost_block_error(VolumeId volume_id, uint64_t block_
 
 }  // namespace
 
-BlockReader::BlockReader(PageStore& pages, uint64_t cache_size_bytes, FailureHandler on_failure)
-    : pages_(pages),
-      max_cached_blocks_(cache_size_bytes / kCachedBlockSize),
-      on_failure_(std::move(on_failure)) {}
-
-void BlockReader::read_sectors(std::shared_ptr<const BlockMapState> map, BlockRange range,
-                               SectorMasks unneeded_sectors, MutableByteSpan destination,
+void BlockReader::read_sectors(const ReadView& view, const StoreRead& read,
                                Callback<Status> on_complete) {
-  PAIRSTORE_CHECK(destination.size() == range.block_count * kBlockSize);
-  reads_.add_task(run_read(std::move(map), range, std::move(unneeded_sectors), destination,
-                           std::move(on_complete)));
+  PAIRSTORE_CHECK(read.destination.size() == read.range.block_count * kBlockSize);
+  reads_.add_task(
+      run_read(view, read.range, read.unneeded_sectors, read.destination, std::move(on_complete)));
 }
 
-Task<> BlockReader::run_read(std::shared_ptr<const BlockMapState> map, BlockRange range,
-                             SectorMasks unneeded_sectors, MutableByteSpan destination,
-                             Callback<Status> on_complete) {
-  Status status = co_await fill_destination(*map, range, unneeded_sectors, destination);
-  if (!status) on_failure_(map->family_ids.at(range.volume_id), get_block_interval(range));
-  map.reset();
+Task<> BlockReader::run_read(const ReadView& view, BlockRange range, SectorMasks unneeded_sectors,
+                             MutableByteSpan destination, Callback<Status> on_complete) {
+  Status status = co_await fill_destination(view, range, unneeded_sectors, destination);
+  if (!status) on_failure_(view.map.family_ids.at(range.volume_id), get_block_interval(range));
   std::exchange(on_complete, nullptr)(std::move(status));
 }
 
@@ -56,18 +48,21 @@ Task<Status> BlockReader::read_partial_block(const BlockMapState& map, VolumeId 
     }
     std::vector<BlockPointer> pointers{part.pointer};
     const Result<Bytes> contents =
-        co_await read_block_list(pages_.get_log().get_array(), std::move(pointers));
+        co_await read_block_list(pages_.get_blocks(), std::move(pointers));
     if (!contents) co_return forward_error(contents);
     copy_sectors(part.sectors, contents->data(), destination);
   }
   co_return Status();
 }
 
-Task<Status> BlockReader::fill_destination(const BlockMapState& map, BlockRange range,
+Task<Status> BlockReader::fill_destination(const ReadView& view, BlockRange range,
                                            const SectorMasks& unneeded_sectors,
                                            MutableByteSpan destination) {
+  const BlockMapState& map = view.map;
+  ChunkViewCache* views =
+      view.checkpoint_number == views_.get_checkpoint_number() ? &views_ : nullptr;
   const std::vector<BlockPointer> pointers =
-      co_await find_block_pointers(pages_, map, range, &views_);
+      co_await find_block_pointers(pages_, map, range, views);
   absl::InlinedVector<BlockRead, 4> reads;
   for (size_t index = 0; index < pointers.size(); ++index) {
     const BlockPointer pointer = pointers[index];
@@ -88,27 +83,28 @@ Task<Status> BlockReader::fill_destination(const BlockMapState& map, BlockRange 
   if (reads.empty()) co_return Status();
 
   Completion<Status> completion;
-  pages_.get_log().get_array().read_blocks(reads, completion.make_callback());
+  pages_.get_blocks().read_blocks(reads, completion.make_callback());
   Status status = co_await completion;
   if (status && range.block_count <= kMaxCachedReadBlocks) insert_into_cache(reads);
   co_return status;
 }
 
 bool BlockReader::copy_from_cache(BlockPointer pointer, std::byte* destination) {
-  const auto* cached = cache_.find(pointer.address);
-  if (cached == nullptr) return false;
+  const auto copy_block = [destination](const auto& cached) {
+    std::memcpy(destination, cached.data(), kBlockSize);
+  };
+  if (!cache_.visit_entry(pointer.address, copy_block)) return false;
   record_probe("store.read_cache_hit");
-  std::memcpy(destination, cached->data(), kBlockSize);
   if (compute_crc32c({destination, kBlockSize}) == pointer.checksum) return true;
-  cache_.erase(pointer.address);
+  cache_.erase_entry(pointer.address);
   return false;
 }
 
 void BlockReader::insert_into_cache(std::span<const BlockRead> reads) {
-  if (max_cached_blocks_ == 0) return;
   for (const BlockRead& read : reads) {
-    if (cache_.get_size() == max_cached_blocks_) cache_.evict_oldest();
-    std::memcpy(cache_.find_or_insert(read.pointer.address).data(), read.destination, kBlockSize);
+    cache_.insert_entry(read.pointer.address, CachePriority::kLow, [&read](auto& cached) {
+      std::memcpy(cached.data(), read.destination, kBlockSize);
+    });
   }
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "base/task_set.h"
+#include "store/log/read_view.h"
+#include "store/log/store_caches.h"
 #include "store/map/block_lookup.h"
 
 namespace pairstore {
@@ -11,25 +13,21 @@ class BlockReader {
   using FailureHandler = std::function<void(FamilyId, BlockInterval)>;
 
   // on_failure receives the blocks of each read that fails.
-  BlockReader(PageStore& pages, uint64_t cache_size_bytes, FailureHandler on_failure);
+  BlockReader(PageStore& pages, DataCache& cache, FailureHandler on_failure)
+      : pages_(pages), cache_(cache), on_failure_(std::move(on_failure)) {}
 
-  // Implements Store::read_sectors(). Holds map, the last confirmed one, until the read ends.
-  void read_sectors(std::shared_ptr<const BlockMapState> map, BlockRange range,
-                    SectorMasks unneeded_sectors, MutableByteSpan destination,
-                    Callback<Status> on_complete);
-  // Reads switch to a map that differs from the previous one in these chunks.
-  void handle_confirmation(std::span<const ChangedChunks> changes) {
-    views_.apply_checkpoint(changes);
+  // Implements Store::start_read(), without the callbacks of read. view stays valid, and its
+  // checkpoint pinned, until on_complete runs.
+  void read_sectors(const ReadView& view, const StoreRead& read, Callback<Status> on_complete);
+  // Call for each confirmed checkpoint, in order. Reads of other views bypass the ChunkViewCache.
+  void switch_view(const ReadView& view) {
+    views_.apply_checkpoint(view.checkpoint_number, view.changed_chunks);
   }
 
-  // Empties the cache at once. The task frees its memory in slices, and may outlive the reader.
-  Task<> release_cache(Clock& clock) { return cache_.release_entries(clock); }
-
  private:
-  Task<> run_read(std::shared_ptr<const BlockMapState> map, BlockRange range,
-                  SectorMasks unneeded_sectors, MutableByteSpan destination,
-                  Callback<Status> on_complete);
-  Task<Status> fill_destination(const BlockMapState& map, BlockRange range,
+  Task<> run_read(const ReadView& view, BlockRange range, SectorMasks unneeded_sectors,
+                  MutableByteSpan destination, Callback<Status> on_complete);
+  Task<Status> fill_destination(const ReadView& view, BlockRange range,
                                 const SectorMasks& unneeded_sectors, MutableByteSpan destination);
   Task<Status> read_partial_block(const BlockMapState& map, VolumeId volume_id,
                                   uint64_t block_index, SectorMask sectors, std::byte* destination);
@@ -38,8 +36,7 @@ class BlockReader {
   void insert_into_cache(std::span<const BlockRead> reads);
 
   PageStore& pages_;
-  size_t max_cached_blocks_;
-  BlockCache<std::array<std::byte, kBlockSize>> cache_;
+  DataCache& cache_;
   ChunkViewCache views_;
   FailureHandler on_failure_;
   TaskSet reads_;

@@ -18,27 +18,19 @@ constexpr uint64_t kMinBatchBlocks = 8;
 // Consecutive reclaim transactions without a gain, after which the pool is physically full.
 constexpr int kMaxReclaimsWithoutGain = 4;
 
-// The default map cache holds every page except the leaves of the location and dead block trees.
-constexpr uint64_t kCapacityPerMapCacheByte = 1792;
-
-uint64_t get_map_cache_size(const PoolLocator& pool) {
-  const uint64_t configured = pool.get_settings().store.map_cache_size;
-  return configured != 0
-             ? configured
-             : std::max(256 * kMiB, pool.get_pool().capacity_bytes / kCapacityPerMapCacheByte);
-}
-
 }  // namespace
 
-LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape)
+LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape,
+                   std::shared_ptr<StoreCaches> caches)
     : environment_(std::move(environment)),
       tree_shape_(tree_shape),
       array_(create_segment_array(connect_environment())),
       log_(*array_),
       slicer_(environment_.runtime),
-      pages_(log_, slicer_, get_map_cache_size(environment_.pool)),
+      caches_(caches ? std::move(caches) : std::make_shared<StoreCaches>(environment_.pool)),
+      pages_(log_, slicer_, caches_->pages),
       release_condition_(environment_.runtime),
-      confirmed_(std::make_shared<Checkpoint>()),
+      confirmed_(std::make_shared<PinnedCheckpoint>()),
       retry_timer_(environment_.runtime.create_timer([this] {
         segment_exceptions_.blocked_ids.clear();
         request_background_work();
@@ -50,8 +42,8 @@ LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape)
                       return std::shared_ptr<const BlockMapState>(confirmed_, &confirmed_->map);
                     },
                 .on_recovery = [this] { retry_unreadable_data(); }}),
-      reader_(pages_, environment_.pool.get_settings().store.read_cache_size,
-              std::bind_front(&LossMonitor::add_suspect_blocks, &monitor_)) {}
+      reader_(pages_, caches_->data, std::bind_front(&LossMonitor::add_suspect_blocks, &monitor_)) {
+}
 
 StoreEnvironment& LogStore::connect_environment() {
   environment_.on_lost_rows = std::bind_front(&LogStore::handle_lost_rows, this);
@@ -61,7 +53,7 @@ StoreEnvironment& LogStore::connect_environment() {
 Task<Status> LogStore::open(std::string root) {
   Result<Checkpoint> checkpoint = co_await load_checkpoint(log_, std::move(root));
   if (!checkpoint) co_return forward_error(checkpoint);
-  set_confirmed(std::move(*checkpoint));
+  confirmed_ = make_pinned(std::move(*checkpoint), 0);
   if (!environment_.is_read_only) monitor_.start_tasks(confirmed_->suspects);
   request_background_work();
   co_return Status();
@@ -69,10 +61,14 @@ Task<Status> LogStore::open(std::string root) {
 
 Task<Result<Bytes>> LogStore::read_metadata() { return read_blob(*array_, confirmed_->metadata); }
 
-void LogStore::read_sectors(BlockRange range, SectorMasks unneeded_sectors,
-                            MutableByteSpan destination, Callback<Status> on_complete) {
-  reader_.read_sectors({confirmed_, &confirmed_->map}, range, std::move(unneeded_sectors),
-                       destination, std::move(on_complete));
+void LogStore::start_read(StoreRead read) {
+  read_view(*confirmed_->view, read,
+            [checkpoint = confirmed_, transform = std::move(read.transform),
+             on_complete = std::move(read.on_complete)](Status status) mutable {
+              checkpoint.reset();
+              if (status && transform) transform(0);
+              on_complete(std::move(status));
+            });
 }
 
 Task<Result<std::vector<BlockRange>>> LogStore::find_allocated_ranges(BlockRange range) {
@@ -249,8 +245,10 @@ Task<Result<std::string>> LogStore::run_transaction(const CheckpointBatch& batch
   if (!flushed) checkpoint = make_error(ErrorCode::kUnavailable, "{}", flushed.error().message);
   if (checkpoint) {
     record_probe("store.checkpoint_written");
-    unconfirmed_ = std::move(*checkpoint);
-    co_return encode_root(unconfirmed_->manifest, log_);
+    std::string root = encode_root(checkpoint->manifest, log_);
+    unconfirmed_ = make_pinned(std::move(*checkpoint), confirmed_->view->checkpoint_number + 1);
+    co_await pages_.cache_written_pages();
+    co_return root;
   }
   record_probe("store.checkpoint_rolled_back");
   record_checkpoint_failure(checkpoint.error());
@@ -334,19 +332,22 @@ void LogStore::record_checkpoint_failure(const Error& error) {
 void LogStore::commit_transaction() {
   PAIRSTORE_CHECK(unconfirmed_);
   const std::weak_ptr<const Checkpoint> previous = confirmed_;
-  set_confirmed(*std::exchange(unconfirmed_, std::nullopt));
-  reader_.handle_confirmation(std::exchange(transaction_, {}).changed_chunks);
+  confirmed_ = std::exchange(unconfirmed_, nullptr);
+  reader_.switch_view(*confirmed_->view);
   monitor_.handle_confirmation();
   array_->confirm_checkpoint();
   release_task_ = release_checkpoint(previous, log_.commit());
 }
 
-void LogStore::set_confirmed(Checkpoint checkpoint) {
-  confirmed_ = std::shared_ptr<const Checkpoint>(new Checkpoint(std::move(checkpoint)),
-                                                 [this](const Checkpoint* unused) {
-                                                   delete unused;
-                                                   release_condition_.notify_all();
-                                                 });
+std::shared_ptr<const PinnedCheckpoint> LogStore::make_pinned(Checkpoint checkpoint,
+                                                              uint64_t checkpoint_number) {
+  auto view = std::make_shared<ReadView>(
+      ReadView{checkpoint_number, checkpoint.map, std::exchange(transaction_, {}).changed_chunks});
+  return {new PinnedCheckpoint{std::move(checkpoint), std::move(view)},
+          [this](const PinnedCheckpoint* unused) {
+            delete unused;
+            release_condition_.notify_all();
+          }};
 }
 
 Task<> LogStore::release_checkpoint(std::weak_ptr<const Checkpoint> previous,
@@ -392,9 +393,8 @@ void LogStore::retry_unreadable_data() {
 
 Task<> LogStore::release_caches() {
   Clock& clock = environment_.runtime;
-  const std::array tasks{reader_.release_cache(clock),
-                         pages_.release_cache(clock, CachePriority::kLow),
-                         pages_.release_cache(clock, CachePriority::kHigh)};
+  const std::array tasks{caches_->data.release_entries(clock),
+                         caches_->pages.release_entries(clock)};
   for (const Task<>& task : tasks) co_await task;
 }
 

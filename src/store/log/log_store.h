@@ -7,15 +7,20 @@
 
 namespace pairstore {
 
+struct PinnedCheckpoint : Checkpoint {
+  std::shared_ptr<const ReadView> view;  // Pins nothing, so that it can pass between threads.
+};
+
 // The log-structured Store. docs/store.md describes the design.
 class LogStore final : public Store {
  public:
-  explicit LogStore(StoreEnvironment environment, TreeShape tree_shape = {});
+  // Creates its own caches if caches is null.
+  explicit LogStore(StoreEnvironment environment, TreeShape tree_shape = {},
+                    std::shared_ptr<StoreCaches> caches = nullptr);
 
   Task<Status> open(std::string root) override;
   Task<Result<Bytes>> read_metadata() override;
-  void read_sectors(BlockRange range, SectorMasks unneeded_sectors, MutableByteSpan destination,
-                    Callback<Status> on_complete) override;
+  void start_read(StoreRead read) override;
   Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
   Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) override;
   Task<std::vector<BlockSharing>> find_block_sharing(BlockRange range) override;
@@ -28,10 +33,17 @@ class LogStore final : public Store {
   // Empties the caches. The task frees their memory in slices, and may outlive the store.
   // Destroying a store with full caches would block the event loop for up to 0.6 s per GiB.
   Task<> release_caches();
-  // Of the last checkpoint that was opened or written, whether it is confirmed or not.
-  [[nodiscard]] const BlockMapState& get_latest_map() const {
-    return unconfirmed_ ? unconfirmed_->map : confirmed_->map;
+  // Returns the last checkpoint that was opened or written, whether it is confirmed or not. Its
+  // segments are not reused while the result exists. Destroy that on this thread, before the store.
+  [[nodiscard]] std::shared_ptr<const PinnedCheckpoint> pin_latest_checkpoint() const {
+    return unconfirmed_ ? unconfirmed_ : confirmed_;
   }
+  [[nodiscard]] const BlockMapState& get_latest_map() const { return pin_latest_checkpoint()->map; }
+  // See BlockReader::read_sectors().
+  void read_view(const ReadView& view, const StoreRead& read, Callback<Status> on_complete) {
+    reader_.read_sectors(view, read, std::move(on_complete));
+  }
+  [[nodiscard]] const SegmentArray& get_array() const { return *array_; }
   // See verify_checkpoint().
   Task<std::vector<std::string>> verify_contents();
   DiskManager& get_disk_manager() override { return *array_; }
@@ -76,7 +88,8 @@ class LogStore final : public Store {
   Task<Result<Checkpoint>> append_checkpoint(const CheckpointBatch& batch, const SpacePlan& plan);
   void record_checkpoint_failure(const Error& error);
   void commit_transaction();
-  void set_confirmed(Checkpoint checkpoint);
+  std::shared_ptr<const PinnedCheckpoint> make_pinned(Checkpoint checkpoint,
+                                                      uint64_t checkpoint_number);
   Task<> release_checkpoint(std::weak_ptr<const Checkpoint> previous,
                             std::vector<SegmentId> removed_segment_ids);
   void request_background_work();
@@ -89,11 +102,12 @@ class LogStore final : public Store {
   std::unique_ptr<SegmentArray> array_;
   SegmentLog log_;
   TimeSlicer slicer_;
+  std::shared_ptr<StoreCaches> caches_;
   PageStore pages_;
   Condition release_condition_;  // Notified when a Checkpoint is destroyed or release_task_ ends.
   // Each read holds a reference, which keeps the checkpoint's segments from being reused.
-  std::shared_ptr<const Checkpoint> confirmed_;
-  std::optional<Checkpoint> unconfirmed_;
+  std::shared_ptr<const PinnedCheckpoint> confirmed_;
+  std::shared_ptr<const PinnedCheckpoint> unconfirmed_;
   std::optional<CheckpointFailures> checkpoint_failures_;
   Transaction transaction_;
   SegmentExceptions segment_exceptions_;

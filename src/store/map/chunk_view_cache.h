@@ -38,8 +38,8 @@ class ChunkViewCache {
     if (views_.try_emplace({volume_id, chunk_index}, view).second) size_bytes_ += get_size(view);
   }
 
-  void apply_checkpoint(std::span<const ChangedChunks> changes) {
-    ++checkpoint_number_;
+  void apply_checkpoint(uint64_t checkpoint_number, std::span<const ChangedChunks> changes) {
+    checkpoint_number_ = checkpoint_number;
     for (const ChangedChunks& change : changes) {
       const Key end_key{change.volume_id, change.end_chunk};
       auto entry = views_.lower_bound({change.volume_id, change.first_chunk});

@@ -2,8 +2,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <list>
+#include <mutex>
 
 #include "runtime/condition.h"
 #include "store/stripes/segment_array.h"
@@ -13,57 +16,117 @@ namespace pairstore {
 // Includes allocator headers, the list node and the hash table slot.
 inline constexpr uint64_t kCachedBlockSize = kBlockSize + 128;
 
-// A map by block address in least-recently-used order. The owner decides when to evict. Addresses
-// are never reused, so an entry cannot become stale.
+// Low-priority entries are evicted first while they fill more than an eighth of the cache.
+enum class CachePriority : uint8_t { kLow, kHigh };
+
+// A map by block address with second-chance eviction. Addresses are never reused, so an entry
+// cannot become stale. Thread-safe: a pool's worker and readers share it.
 template <typename Value>
 class BlockCache {
  public:
-  [[nodiscard]] size_t get_size() const { return entries_.size(); }
+  explicit BlockCache(uint64_t size_bytes)
+      : shards_(std::bit_floor(std::clamp<uint64_t>(
+            size_bytes / kCachedBlockSize / kMinEntriesPerShard, 1, kMaxShardCount))),
+        max_entries_per_shard_(size_bytes / kCachedBlockSize / shards_.size()) {}
 
-  // Marks the entry as the most recently used one. Returns null if address is absent.
-  Value* find(BlockAddress address) {
+  // Calls visitor with the value, under a lock. Returns false if address is absent.
+  template <std::invocable<const Value&> Visitor>
+  bool visit_entry(BlockAddress address, Visitor visitor) {
     Shard& shard = get_shard(address);
-    const auto found = shard.find(address);
-    if (found == shard.end()) return nullptr;
-    entries_.splice(entries_.end(), entries_, found->second);
-    return &found->second->second;
+    const std::lock_guard lock(shard.mutex);
+    const auto found = shard.index.find(address);
+    if (found == shard.index.end()) return false;
+    found->second->is_referenced = true;
+    visitor(found->second->value);
+    return true;
   }
 
-  // Returns the value of address, which is value-initialized if it was absent.
-  Value& find_or_insert(BlockAddress address) {
-    const auto [position, is_new] = get_shard(address).try_emplace(address);
-    if (is_new) {
-      position->second = entries_.emplace(entries_.end());
-      position->second->first = address;
+  // Unless address is present, calls initializer with its uninitialized value, under a lock.
+  template <std::invocable<Value&> Initializer>
+  void insert_entry(BlockAddress address, CachePriority priority, Initializer initializer) {
+    if (max_entries_per_shard_ == 0) return;
+    Shard& shard = get_shard(address);
+    const std::lock_guard lock(shard.mutex);
+    if (shard.index.contains(address)) return;
+    EntryList& list = shard.get_list(priority);
+    if (shard.index.size() < max_entries_per_shard_) {
+      list.emplace_back();
+    } else if (EntryList& victims = choose_victim_list(shard, priority); victims.empty()) {
+      return;
+    } else {
+      while (std::exchange(victims.front().is_referenced, false)) {
+        victims.splice(victims.end(), victims, victims.begin());
+      }
+      shard.index.erase(victims.front().address);
+      list.splice(list.end(), victims, victims.begin());
     }
-    return position->second->second;
+    Entry& entry = list.back();
+    entry.address = address;
+    entry.priority = priority;
+    initializer(entry.value);
+    shard.index.emplace(address, std::prev(list.end()));
   }
 
-  void erase(BlockAddress address) {
-    if (const auto node = get_shard(address).extract(address)) entries_.erase(node.mapped());
+  void erase_entry(BlockAddress address) {
+    Shard& shard = get_shard(address);
+    const std::lock_guard lock(shard.mutex);
+    if (const auto node = shard.index.extract(address)) {
+      shard.get_list(node.mapped()->priority).erase(node.mapped());
+    }
   }
-
-  void evict_oldest() { erase(entries_.front().first); }
 
   // Empties the cache at once. The task frees the entries in slices, and may outlive the cache.
   Task<> release_entries(Clock& clock) {
     constexpr size_t kEntriesPerSlice = 64;
-    BlockCache released = std::exchange(*this, {});
-    for (size_t count = 0; released.get_size() > 0; ++count) {
+    EntryList released;
+    std::vector<Index> released_indexes;
+    for (Shard& shard : shards_) {
+      const std::lock_guard lock(shard.mutex);
+      for (EntryList& list : shard.lists) released.splice(released.end(), list);
+      released_indexes.push_back(std::exchange(shard.index, {}));
+    }
+    for (size_t count = 0; !released.empty(); ++count) {
       if (count % kEntriesPerSlice == 0) co_await yield_to_event_loop(clock);
-      released.evict_oldest();
+      released.pop_front();
     }
   }
 
  private:
-  using EntryList = std::list<std::pair<BlockAddress, Value>>;
-  using Shard = absl::flat_hash_map<BlockAddress, typename EntryList::iterator>;
+  static constexpr uint64_t kMinEntriesPerShard = 256;
+  // Shards also keep a rehash of millions of entries from blocking the event loop.
+  static constexpr uint64_t kMaxShardCount = 256;
+  static constexpr size_t kCacheLineSize = 64;
 
-  Shard& get_shard(BlockAddress address) { return shards_[address % shards_.size()]; }
+  struct Entry {
+    Entry() {}  // NOLINT(*-member-init,*-use-equals-default): "= default" would zero-fill value.
 
-  EntryList entries_;
-  // Rehashing a single table of millions of entries would block the event loop.
-  std::array<Shard, 256> shards_;
+    BlockAddress address = 0;
+    CachePriority priority = CachePriority::kLow;
+    bool is_referenced = false;
+    Value value;
+  };
+  using EntryList = std::list<Entry>;
+  using Index = absl::flat_hash_map<BlockAddress, typename EntryList::iterator>;
+
+  struct alignas(kCacheLineSize) Shard {
+    EntryList& get_list(CachePriority priority) { return lists[std::to_underlying(priority)]; }
+
+    std::mutex mutex;
+    Index index;
+    std::array<EntryList, 2> lists;  // Oldest first.
+  };
+
+  Shard& get_shard(BlockAddress address) { return shards_[address & (shards_.size() - 1)]; }
+
+  EntryList& choose_victim_list(Shard& shard, CachePriority new_priority) const {
+    const size_t low_count =
+        shard.get_list(CachePriority::kLow).size() + (new_priority == CachePriority::kLow ? 1 : 0);
+    return shard.get_list(low_count > max_entries_per_shard_ / 8 ? CachePriority::kLow
+                                                                 : CachePriority::kHigh);
+  }
+
+  std::vector<Shard> shards_;
+  size_t max_entries_per_shard_;
 };
 
 }  // namespace pairstore

@@ -128,7 +128,7 @@ size_t SegmentLog::get_free_segment_count_after_commit() const {
   return array_.get_free_segment_count() + removed_segment_ids_.size();
 }
 
-Task<Result<Bytes>> read_block_list(SegmentArray& array, std::vector<BlockPointer> pointers) {
+Task<Result<Bytes>> read_block_list(BlockSource& source, std::vector<BlockPointer> pointers) {
   if (pointers.empty()) co_return Bytes();
   Bytes contents(pointers.size() * kBlockSize);
   std::vector<BlockRead> reads;
@@ -138,8 +138,8 @@ Task<Result<Bytes>> read_block_list(SegmentArray& array, std::vector<BlockPointe
   }
   // The callback owns the destination, because this task can be cancelled during the read.
   Completion<Result<Bytes>> completion;
-  array.read_blocks(reads, [contents = std::move(contents),
-                            callback = completion.make_callback()](const Status& status) mutable {
+  source.read_blocks(reads, [contents = std::move(contents),
+                             callback = completion.make_callback()](const Status& status) mutable {
     callback(status ? Result<Bytes>(std::move(contents)) : forward_error(status));
   });
   co_return co_await completion;

@@ -101,6 +101,6 @@ class SegmentLog {
 };
 
 // Returns the concatenation of the blocks.
-Task<Result<Bytes>> read_block_list(SegmentArray& array, std::vector<BlockPointer> pointers);
+Task<Result<Bytes>> read_block_list(BlockSource& source, std::vector<BlockPointer> pointers);
 
 }  // namespace pairstore

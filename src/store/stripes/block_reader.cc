@@ -13,32 +13,32 @@ constexpr Duration kReadErrorRetryInterval = std::chrono::seconds(1);
 constexpr Duration kRetryInterval = std::chrono::milliseconds(20);
 
 struct LocatedRead {
-  SegmentId segment_id;
+  const SegmentPointer* segment;
   uint32_t column;
   uint32_t row;
   const BlockRead* read;
 };
-using LocatedReads = std::vector<LocatedRead>;
+using LocatedReads = absl::InlinedVector<LocatedRead, 4>;
 
 // Returns the reads in the order of their positions in the columns.
-Result<LocatedReads> locate_reads(std::span<const BlockRead> reads, const SegmentTable& table) {
+Result<LocatedReads> locate_reads(std::span<const BlockRead> reads, const SegmentMap& segments) {
   LocatedReads located;
   located.reserve(reads.size());
-  SegmentPointer segment;
+  auto entry = segments.end();
   for (const BlockRead& read : reads) {
     const SegmentId segment_id = get_segment_id(read.pointer.address);
     const uint32_t offset = get_segment_offset(read.pointer.address);
-    if (!segment || segment->id != segment_id) segment = table.find_next_segment(segment_id);
-    if (!segment || segment->id != segment_id ||
-        offset >= segment->row_count * segment->data_column_count) {
+    if (entry == segments.end() || entry->first != segment_id) entry = segments.find(segment_id);
+    if (entry == segments.end() ||
+        offset >= entry->second->row_count * entry->second->data_column_count) {
       return make_error(ErrorCode::kCorruption, "block {} of segment {} does not exist", offset,
                         segment_id);
     }
-    const uint32_t width = segment->data_column_count;
-    located.push_back({segment_id, offset % width, offset / width, &read});
+    const uint32_t width = entry->second->data_column_count;
+    located.push_back({&entry->second, offset % width, offset / width, &read});
   }
   std::ranges::sort(located, {}, [](const LocatedRead& read) {
-    return std::tuple(read.segment_id, read.column, read.row);
+    return std::tuple((*read.segment)->id, read.column, read.row);
   });
   return located;
 }
@@ -88,17 +88,17 @@ bool BlockReader::Run::fill_from_rows(RowBuffer& rows) {
   return true;
 }
 
-BlockReader::BlockReader(const StoreEnvironment& environment, const SegmentTable& table)
-    : clock_(environment.runtime),
-      is_read_only_(environment.is_read_only),
-      table_(table),
+BlockReader::BlockReader(Clock& clock, const SegmentMap& segments, Recovery recovery)
+    : clock_(clock),
+      segments_(segments),
+      recovery_(recovery),
       deferral_timer_(clock_.create_timer([this] {
         for (Callback<>& call : std::exchange(deferred_calls_, {})) call();
       })),
       hedge_timer_(clock_.create_timer([this] { hedge_lagging_runs(); })) {}
 
 void BlockReader::read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) {
-  const Result<LocatedReads> located = locate_reads(reads, table_);
+  const Result<LocatedReads> located = locate_reads(reads, segments_);
   if (!located || located->empty()) {
     defer_call(
         [on_complete = std::move(on_complete),
@@ -106,11 +106,10 @@ void BlockReader::read_blocks(std::span<const BlockRead> reads, Callback<Status>
     return;
   }
   const auto request = std::make_shared<Request>(Request{std::move(on_complete)});
-  for (auto next = located->begin(); next != located->end();) {
-    Run run{request, table_.get_segment(next->segment_id), next->column, next->row};
-    for (; next != located->end() && next->segment_id == run.segment->id &&
-           next->column == run.column && next->row == run.get_end_row() &&
-           run.cells.size() < kMaxCellsPerRun;
+  for (const auto* next = located->begin(); next != located->end();) {
+    Run run{request, *next->segment, next->column, next->row};
+    for (; next != located->end() && *next->segment == run.segment && next->column == run.column &&
+           next->row == run.get_end_row() && run.cells.size() < kMaxCellsPerRun;
          ++next) {
       run.cells.push_back({next->read->destination, next->read->pointer.checksum});
     }
@@ -173,7 +172,12 @@ void BlockReader::handle_direct_read(uint64_t run_id, const Result<ByteSpan>& re
     return;
   }
   run.is_damaged = result || result.error().code == ErrorCode::kIoError;
-  if (!run.reconstruction) run.reconstruction = reconstruct_run(run_id, run);
+  if (run.is_damaged && recovery_ == Recovery::kFailFast) {
+    finish_run(run_id, make_error(ErrorCode::kCorruption, "column {} of segment {} needs a repair",
+                                  run.column, run.segment->id));
+  } else if (!run.reconstruction) {
+    run.reconstruction = reconstruct_run(run_id, run);
+  }
 }
 
 void BlockReader::hedge_lagging_runs() {
@@ -197,6 +201,12 @@ Task<> BlockReader::reconstruct_run(uint64_t run_id, Run& run) {
   bool has_tried_all_columns = false;
   Status status;
   while (!run.fill_from_rows(rows)) {
+    if (recovery_ == Recovery::kFailFast &&
+        (rows.get_pending_columns() & run.get_responsive_columns()).none()) {
+      status = make_error(ErrorCode::kUnavailable, "too few columns of segment {} are readable",
+                          segment.id);
+      break;
+    }
     // Checksums make it safe to also try failed disks and columns that are not known to be valid.
     const ColumnSet available_columns = segment.select_columns(
         [&](size_t column) { return segment.disks[column]->state.is_available; });
@@ -229,7 +239,7 @@ Task<> BlockReader::reconstruct_run(uint64_t run_id, Run& run) {
 
 void BlockReader::repair_run(const Run& run, RowBuffer& rows) {
   Disk& disk = *run.segment->disks[run.column];
-  if (is_read_only_ || run.segment->is_deleted || !disk.is_usable() ||
+  if (recovery_ != Recovery::kWaitAndRepair || run.segment->is_deleted || !disk.is_usable() ||
       pending_repair_count_ == kMaxPendingRepairCount) {
     return;
   }

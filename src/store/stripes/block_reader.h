@@ -3,7 +3,6 @@
 #include <absl/container/inlined_vector.h>
 
 #include "store/stripes/row_buffer.h"
-#include "store/stripes/segment_table.h"
 
 namespace pairstore::stripes {
 
@@ -11,7 +10,10 @@ namespace pairstore::stripes {
 // lagging disk. The public methods have the contracts of those of SegmentArray.
 class BlockReader {
  public:
-  BlockReader(const StoreEnvironment& environment, const SegmentTable& table);
+  // What a read does about damage, and if too few disks answer.
+  enum class Recovery : uint8_t { kFailFast, kWait, kWaitAndRepair };
+
+  BlockReader(Clock& clock, const SegmentMap& segments, Recovery recovery);
 
   void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete);
   Task<Result<StripeSummary>> read_stripe_summary(SegmentPointer segment, uint32_t offset);
@@ -61,8 +63,8 @@ class BlockReader {
   void defer_call(Callback<> call);
 
   Clock& clock_;
-  bool is_read_only_;
-  const SegmentTable& table_;
+  const SegmentMap& segments_;
+  Recovery recovery_;
   uint64_t next_run_id_ = 0;
   std::map<uint64_t, Run> runs_;
   size_t pending_repair_count_ = 0;

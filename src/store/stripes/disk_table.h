@@ -61,6 +61,8 @@ struct Disk {
   [[nodiscard]] bool is_responsive() const { return is_usable() && !queue.is_lagging(); }
 };
 
+using DiskList = std::vector<std::unique_ptr<Disk>>;  // By disk index.
+
 // The identity and health of a pool's data disks.
 class DiskTable {
  public:
@@ -75,6 +77,7 @@ class DiskTable {
   void invalidate_disk(size_t disk_index);
 
   [[nodiscard]] size_t get_disk_count() const { return disks_.size(); }
+  [[nodiscard]] const DiskList& get_disks() const { return disks_; }
   [[nodiscard]] Disk& get_disk(size_t disk_index) const { return *disks_[disk_index]; }
   [[nodiscard]] std::string get_disk_name(size_t disk_index) const;
   // Increases whenever a disk is invalidated.
@@ -111,7 +114,7 @@ class DiskTable {
   DiskLatencies latencies_;
   Geometry geometry_;
   uint32_t generation_ = 0;
-  std::vector<std::unique_ptr<Disk>> disks_;
+  DiskList disks_;
   std::unique_ptr<Timer> suspension_timer_;
 };
 

@@ -3,8 +3,8 @@
 #include "base/test_hooks.h"
 #include "config/topology.h"
 #include "protocol/disks.pb.h"
+#include "store/stripes/array_replica.h"
 #include "store/stripes/array_state.h"
-#include "store/stripes/block_reader.h"
 #include "store/stripes/rebuilder.h"
 #include "store/stripes/replacement_controller.h"
 #include "store/stripes/scrubber.h"
@@ -48,7 +48,9 @@ class ErasureCodedSegmentArray final : public SegmentArray {
         disks_(environment, [this] { handle_disk_change(); }),
         table_(disks_),
         writer_(environment.runtime, disks_),
-        reader_(environment, table_),
+        reader_(environment.runtime, table_.get_segments(),
+                environment.is_read_only ? BlockReader::Recovery::kWait
+                                         : BlockReader::Recovery::kWaitAndRepair),
         rebuilder_(environment, table_),
         scrubber_(environment, table_),
         replacements_(environment, disks_, table_, [this] { handle_disk_change(); }) {}
@@ -141,6 +143,17 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     disks_.refresh_states();
     handle_disk_change();
     if (is_restored_) replacements_.start_safe_rebuilds();
+  }
+
+  ArrayLayout get_layout() const override {
+    ArrayLayout layout{.rows_per_extent = table_.get_geometry().rows_per_extent,
+                       .disk_count = disks_.get_disk_count(),
+                       .usable_disks = disks_.get_usable_disks()};
+    layout.segments.reserve(table_.get_segments().size());
+    for (const auto& [segment_id, segment] : table_.get_segments()) {
+      layout.segments.emplace_back(segment_id, *segment);
+    }
+    return layout;
   }
 
   bool has_write_quorum() const override {

@@ -9,6 +9,9 @@
 #include "store/store.h"
 
 namespace pairstore {
+namespace stripes {
+struct ArrayLayout;
+}
 
 // Chosen by the caller, from 1. The ID of a committed segment is never reused.
 using SegmentId = uint64_t;
@@ -63,6 +66,8 @@ struct SegmentColumn {
   uint16_t disk_index;
   uint16_t extent_index;
   uint32_t valid_row_count;  // Later rows are missing until they are rebuilt.
+
+  bool operator==(const SegmentColumn&) const = default;
 };
 
 // All that is stored about a segment. The caller saves it with each checkpoint.
@@ -74,6 +79,8 @@ struct SegmentDescriptor {
   uint32_t data_column_count;
   uint32_t column_count;
   std::array<SegmentColumn, kMaxColumnCount> columns;  // Data columns, then parity columns.
+
+  bool operator==(const SegmentDescriptor&) const = default;
 };
 static_assert(FixedLayout<SegmentDescriptor> && sizeof(SegmentDescriptor) == 96);
 
@@ -93,12 +100,21 @@ struct SegmentState {
   bool needs_relocation = false;
 };
 
+class BlockSource {
+ public:
+  virtual ~BlockSource() = default;
+
+  // reads need not outlive the call. on_complete runs from the event loop, after the last access to
+  // a destination. On failure, the contents of every destination are unspecified.
+  virtual void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) = 0;
+};
+
 // Append-only, erasure-coded segments of checksummed blocks on a pool's data disks. A segment is a
 // sequence of stripes, each with a header that lists the tags and checksums of its blocks. Rows
 // that were flushed are never written again, except with identical contents by a repair.
 //
 // Can be destroyed between any two events, after the tasks that it returned.
-class SegmentArray : public DiskManager {
+class SegmentArray : public DiskManager, public BlockSource {
  public:
   // Persistence. None of these performs I/O.
 
@@ -141,9 +157,6 @@ class SegmentArray : public DiskManager {
   // Reading. A block is readable once it is flushed. Reads wait while too few disks are available,
   // and fail only if no combination of columns matches the checksum.
 
-  // reads need not outlive the call. on_complete runs from the event loop, after the last access to
-  // a destination. On failure, the contents of every destination are unspecified.
-  virtual void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete) = 0;
   // offset starts a stripe, and is below the segment's written_blocks.
   virtual Task<Result<StripeSummary>> read_stripe_summary(SegmentId segment_id,
                                                           uint32_t offset) = 0;
@@ -153,6 +166,8 @@ class SegmentArray : public DiskManager {
   // State.
 
   virtual void handle_disk_state_change() = 0;
+  // Covers every flushed block.
+  [[nodiscard]] virtual stripes::ArrayLayout get_layout() const = 0;
   // False while begin_checkpoint() would wait for disks.
   [[nodiscard]] virtual bool has_write_quorum() const = 0;
   [[nodiscard]] virtual SegmentState get_segment_state(SegmentId segment_id) const = 0;

@@ -87,14 +87,8 @@ Status SegmentTable::restore_segment(SegmentId segment_id, const SegmentDescript
 }
 
 Segment& SegmentTable::insert_segment(SegmentId segment_id, const SegmentDescriptor& descriptor) {
-  const auto code = codes_.try_emplace(descriptor.column_count, descriptor.data_column_count,
-                                       descriptor.column_count);
-  const auto segment = std::make_shared<Segment>(
-      Segment{descriptor, segment_id, geometry_.rows_per_extent, &code.first->second});
-  for (size_t column = 0; column < descriptor.column_count; ++column) {
-    segment->disks[column] = &disks_.get_disk(descriptor.columns[column].disk_index);
-  }
-  segment->appended_row_count = descriptor.row_count;
+  const SegmentPointer segment =
+      make_segment(segment_id, descriptor, geometry_.rows_per_extent, disks_.get_disks(), codes_);
   apply_invalidations(*segment);
   segments_.emplace(segment_id, segment);
   handle_row_count_change();

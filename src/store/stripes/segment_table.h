@@ -8,8 +8,6 @@ namespace pairstore::stripes {
 // The segments of a pool, their placement, and which of their columns are valid.
 class SegmentTable {
  public:
-  using SegmentMap = absl::btree_map<SegmentId, SegmentPointer>;
-
   explicit SegmentTable(const DiskTable& disks) : disks_(disks) {}
 
   // Called once, before any other method.
@@ -59,7 +57,7 @@ class SegmentTable {
   const DiskTable& disks_;
   Geometry geometry_;
   ExtentAllocator allocator_;
-  std::map<uint32_t, ErasureCode> codes_;  // By column count.
+  ErasureCodes codes_;
   SegmentMap segments_;
   mutable std::optional<uint64_t> degraded_bytes_;
 };

@@ -43,7 +43,7 @@ Task<Status> BufferedTree::search_path(PathSearch& search, uint32_t min_level,
   while (search.page.pointer.address != 0 && search.page.pointer.address != stop_address &&
          search.page.level >= min_level && (!stops_at_entry || search.entries.empty())) {
     const CachePriority priority = options_.get_cache_priority(search.page.level);
-    if (const TreePage* page = pages_.find_page(search.page.pointer.address, priority)) {
+    if (const SharedPage page = pages_.find_page(search.page.pointer.address)) {
       search_page(search, *page);
       continue;
     }

@@ -6,7 +6,7 @@ namespace pairstore {
 
 // Uses the sessions of a ShelfReservation from another event loop, over that loop's connections.
 // A session ends for good when they fail: only a new reservation keeps the abandoned writes from
-// landing later.
+// landing later. Without writes, it ends only if the shelf reports that it has expired.
 class DelegatedShelfSessions final : public ShelfSessions {
  public:
   struct Callbacks {
@@ -16,7 +16,10 @@ class DelegatedShelfSessions final : public ShelfSessions {
     Callback<const Error&> on_conflict;
   };
 
-  DelegatedShelfSessions(ShelfClients& shelves, Epoch epoch, Callbacks callbacks);
+  enum class Access : uint8_t { kReadWrite, kReadOnly };
+
+  DelegatedShelfSessions(ShelfClients& shelves, Epoch epoch, Callbacks callbacks,
+                         Access access = Access::kReadWrite);
 
   // Call for each change of the reservation's session, in order.
   void set_session(size_t shelf_index, ShelfSession session);
@@ -26,6 +29,7 @@ class DelegatedShelfSessions final : public ShelfSessions {
   void handle_disconnect(size_t shelf_index, const Error& cause) override;
 
   Callbacks callbacks_;
+  Access access_;
   std::array<uint64_t, kShelfCount> ended_tokens_{};
 };
 

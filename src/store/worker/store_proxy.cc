@@ -3,13 +3,13 @@
 #include "protocol/disks.pb.h"
 #include "store/log/log_store.h"
 #include "store/map/block_sharing.h"
-#include "store/worker/delegated_sessions.h"
+#include "store/worker/store_reader.h"
 
 namespace pairstore {
 namespace {
 
 template <typename T>
-using WithMap = std::pair<T, BlockMapState>;
+using WithView = std::pair<T, std::shared_ptr<const ReadView>>;  // Null after an error.
 
 constexpr Duration kStatusInterval = std::chrono::milliseconds(100);
 
@@ -23,6 +23,9 @@ Task<> forward_completion(Task<> task, Callback<> on_complete) {
 struct StoreProxy::Backend {
   DelegatedShelfSessions disks;
   std::optional<LogStore> store;
+  std::optional<ReadExecutor> executor;
+  std::map<uint64_t, std::shared_ptr<const PinnedCheckpoint>> pins;  // By checkpoint number.
+  std::shared_ptr<const stripes::ArrayLayout> layout;                // Null without readers.
   std::unique_ptr<Timer> status_timer;  // Null until the store is open.
   uint64_t status_count = 0;
 };
@@ -33,6 +36,7 @@ struct StoreProxy::PublishedStatus {
   std::string checkpoint_obstacle;
   proto::RedundancyStatus redundancy;
   std::shared_ptr<const LossReport> losses = std::make_shared<LossReport>();
+  std::shared_ptr<const stripes::ArrayLayout> layout;
 };
 
 StoreProxy::StoreProxy(StoreWorker& worker, ShelfReservation& reservation,
@@ -42,9 +46,22 @@ StoreProxy::StoreProxy(StoreWorker& worker, ShelfReservation& reservation,
       reservation_(reservation),
       environment_(std::move(environment)),
       task_runner_(std::bind_front(&WorkerLoop::post_to_worker, &loop_),
-                   std::bind_front(&StoreProxy::post_to_pool_loop, this)),
+                   std::bind_front(&StoreProxy::post_to_pool_loop, this, std::ref(loop_))),
+      caches_(std::make_shared<StoreCaches>(environment_.pool)),
+      readers_(worker.get_readers().size()),
       status_(std::make_shared<PublishedStatus>()) {
-  loop_.post_to_worker([this, epoch = reservation.get_epoch()] { create_backend(epoch); });
+  dispatcher_.emplace(environment_.runtime, readers_.size(),
+                      ReadDispatcher::Callbacks{
+                          .send_batch = std::bind_front(&StoreProxy::send_read_batch, this),
+                          .unpin_checkpoint = [this](uint64_t number) {
+                            loop_.post_to_worker([this, number] { backend_->pins.erase(number); });
+                          }});
+  const Epoch epoch = reservation.get_epoch();
+  loop_.post_to_worker([this, epoch] { create_backend(epoch); });
+  for (size_t index = 0; index < readers_.size(); ++index) {
+    worker_.get_readers()[index].get_loop().post_to_worker(
+        [this, index, epoch] { create_reader(index, epoch); });
+  }
   handle_disk_state_change();
 }
 
@@ -52,56 +69,102 @@ StoreProxy::~StoreProxy() { close(); }
 
 void StoreProxy::close() {
   if (!lifetime_.is_alive()) return;
+  for (size_t index = 0; index < readers_.size(); ++index) {
+    worker_.get_readers()[index].get_loop().run_on_worker([&] { readers_[index].reset(); });
+  }
   loop_.run_on_worker([this] {
     task_runner_.cancel_tasks();
     worker_.get_state().cache_release_task = backend_->store->release_caches();
     backend_.reset();
   });
   lifetime_.end_lifetime();
+  dispatcher_.reset();
   commit_task_ = {};
 }
 
+DelegatedShelfSessions::Callbacks StoreProxy::make_session_callbacks(
+    WorkerLoop& loop, Callback<> on_disk_state_change) {
+  return {.on_disk_state_change = std::move(on_disk_state_change),
+          .on_session_failure =
+              [this, &loop](size_t shelf_index, uint64_t token, const Error& cause) {
+                post_to_pool_loop(
+                    loop, [=, this] { reservation_.end_session(shelf_index, token, cause); });
+              },
+          .on_conflict =
+              [this, &loop](const Error& error) {
+                post_to_pool_loop(
+                    loop, [this, error] { reservation_.handle_reservation_conflict(error); });
+              }};
+}
+
+Callback<ReadBatch> StoreProxy::make_result_callback(WorkerLoop& loop, size_t thread_index) {
+  return [this, &loop, thread_index](ReadBatch batch) {
+    post_to_pool_loop(loop, [this, thread_index, batch = std::move(batch)] {
+      dispatcher_->handle_results(thread_index, batch);
+    });
+  };
+}
+
 void StoreProxy::create_backend(Epoch epoch) {
-  DelegatedShelfSessions::Callbacks callbacks{
-      .on_disk_state_change =
-          [this] {
-            backend_->store->handle_disk_state_change();
-            publish_status();
-          },
-      .on_session_failure =
-          [this](size_t shelf_index, uint64_t token, const Error& cause) {
-            post_to_pool_loop([=, this] { reservation_.end_session(shelf_index, token, cause); });
-          },
-      .on_conflict =
-          [this](const Error& error) {
-            post_to_pool_loop([this, error] { reservation_.handle_reservation_conflict(error); });
-          }};
+  DelegatedShelfSessions::Callbacks callbacks = make_session_callbacks(loop_, [this] {
+    backend_->store->handle_disk_state_change();
+    publish_status();
+  });
   // NOLINTNEXTLINE(modernize-make-unique): it cannot take designated initializers.
   backend_.reset(new Backend{.disks = {worker_.get_state().shelves, epoch, std::move(callbacks)}});
-  backend_->store.emplace(StoreEnvironment{
+  StoreEnvironment environment{
       .runtime = loop_.get_runtime(),
       .disks = backend_->disks,
       .pool = environment_.pool,
       .logger = environment_.logger,
       .request_checkpoint =
-          [this] { post_to_pool_loop([this] { environment_.request_checkpoint(); }); },
-      .commit_root = std::bind_front(&StoreProxy::commit_root, this)});
+          [this] { post_to_pool_loop(loop_, [this] { environment_.request_checkpoint(); }); },
+      .commit_root = std::bind_front(&StoreProxy::commit_root, this)};
+  LogStore& store = backend_->store.emplace(std::move(environment), TreeShape(), caches_);
+  backend_->executor.emplace(loop_.get_runtime(), 0, std::bind_front(&LogStore::read_view, &store),
+                             make_result_callback(loop_, 0));
 }
 
-void StoreProxy::post_to_pool_loop(Callback<> callback) const {
-  loop_.post_to_parent(
+void StoreProxy::create_reader(size_t reader_index, Epoch epoch) {
+  StoreThread& thread = worker_.get_readers()[reader_index];
+  WorkerLoop& loop = thread.get_loop();
+  readers_[reader_index] = std::make_unique<StoreReader>(
+      StoreReader::Dependencies{.clock = loop.get_runtime(),
+                                .thread_index = reader_index + 1,
+                                .shelves = thread.get_state().shelves,
+                                .epoch = epoch,
+                                .session_callbacks = make_session_callbacks(loop, [] {}),
+                                .caches = caches_,
+                                .on_results = make_result_callback(loop, reader_index + 1)});
+}
+
+void StoreProxy::post_to_pool_loop(WorkerLoop& loop, Callback<> callback) const {
+  loop.post_to_parent(
       [lifetime = lifetime_.make_observer(), callback = std::move(callback)]() mutable {
         if (!lifetime.expired()) callback();
       });
 }
 
-template <typename T>
-Callback<T> StoreProxy::bind_to_pool_loop(Callback<T> callback) const {
-  return [this, callback = std::move(callback)](T value) mutable {
-    post_to_pool_loop([callback = std::move(callback), value = std::move(value)]() mutable {
-      callback(std::move(value));
-    });
-  };
+template <typename Function>
+void StoreProxy::post_to_readers(const Function& function) {
+  for (size_t index = 0; index < readers_.size(); ++index) {
+    worker_.get_readers()[index].get_loop().post_to_worker(
+        [this, index, function] { function(*readers_[index]); });
+  }
+}
+
+void StoreProxy::send_read_batch(size_t thread_index, ReadBatch batch) {
+  StoreThread& thread = thread_index == 0 ? worker_ : worker_.get_readers()[thread_index - 1];
+  thread.get_loop().post_to_worker([this, thread_index, batch = std::move(batch)] {
+    ReadExecutor& executor =
+        thread_index == 0 ? *backend_->executor : readers_[thread_index - 1]->get_executor();
+    executor.start_reads(batch);
+  });
+}
+
+void StoreProxy::switch_view(std::shared_ptr<const ReadView> view) {
+  dispatcher_->switch_view(view);
+  post_to_readers([view = std::move(view)](StoreReader& reader) { reader.switch_view(*view); });
 }
 
 template <typename T>
@@ -112,32 +175,51 @@ Task<T> StoreProxy::run_task(std::function<Task<T>(LogStore&)> start_task) {
 
 std::shared_ptr<const StoreProxy::PublishedStatus> StoreProxy::collect_status() {
   LogStore& store = *backend_->store;
+  if (!readers_.empty()) {
+    stripes::ArrayLayout layout = store.get_array().get_layout();
+    if (!backend_->layout || *backend_->layout != layout) {
+      backend_->layout = std::make_shared<stripes::ArrayLayout>(std::move(layout));
+    }
+  }
   return std::make_shared<PublishedStatus>(
       PublishedStatus{.sequence_number = ++backend_->status_count,
                       .degraded_bytes = store.get_usage().degraded_bytes,
                       .checkpoint_obstacle = store.get_checkpoint_obstacle(),
                       .redundancy = store.get_disk_manager().get_redundancy_status(),
-                      .losses = store.get_loss_report()});
+                      .losses = store.get_loss_report(),
+                      .layout = backend_->layout});
 }
 
 void StoreProxy::publish_status() {
   if (!backend_->status_timer) return;
-  post_to_pool_loop([this, status = collect_status()] { set_status(status); });
+  post_to_pool_loop(loop_, [this, status = collect_status()] { set_status(status); });
   backend_->status_timer->start(kStatusInterval);
 }
 
 void StoreProxy::set_status(std::shared_ptr<const PublishedStatus> status) {
-  if (status->sequence_number > status_->sequence_number) status_ = std::move(status);
+  if (status->sequence_number <= status_->sequence_number) return;
+  if (status->layout != status_->layout) {
+    post_to_readers([layout = status->layout](StoreReader& reader) { reader.set_layout(*layout); });
+  }
+  status_ = std::move(status);
 }
 
-template <typename T>
-Task<WithMap<T>> StoreProxy::publish_state_after(Task<T> task) {
-  T result = co_await task;
-  if (result && !backend_->status_timer) {
+std::shared_ptr<const ReadView> StoreProxy::publish_checkpoint() {
+  if (!backend_->status_timer) {
     backend_->status_timer = loop_.get_runtime().create_timer([this] { publish_status(); });
   }
   publish_status();
-  co_return WithMap<T>(std::move(result), backend_->store->get_latest_map());
+  const std::shared_ptr<const PinnedCheckpoint> pin = backend_->store->pin_latest_checkpoint();
+  backend_->pins[pin->view->checkpoint_number] = pin;
+  return pin->view;
+}
+
+template <typename T>
+Task<WithView<T>> StoreProxy::publish_state_after(Task<T> task) {
+  T result = co_await task;
+  if (result) co_return WithView<T>(std::move(result), publish_checkpoint());
+  publish_status();
+  co_return WithView<T>(std::move(result), nullptr);
 }
 
 void StoreProxy::run_disk_command(absl::FunctionRef<void(DiskManager&)> command) {
@@ -151,21 +233,27 @@ void StoreProxy::run_disk_command(absl::FunctionRef<void(DiskManager&)> command)
 
 Task<> StoreProxy::commit_root(std::string root) {
   Completion<std::monostate> completion;
-  Callback<> on_commit = [this, resume = completion.make_callback()]() mutable {
+  Callback<> on_commit = [this, view = publish_checkpoint(),
+                          resume = completion.make_callback()]() mutable {
+    switch_view(std::move(view));
     loop_.post_to_worker(std::bind_front(std::move(resume), std::monostate()));
   };
-  post_to_pool_loop([this, root = std::move(root), on_commit = std::move(on_commit)]() mutable {
-    commit_task_ =
-        forward_completion(environment_.commit_root(std::move(root)), std::move(on_commit));
-  });
+  post_to_pool_loop(
+      loop_, [this, root = std::move(root), on_commit = std::move(on_commit)]() mutable {
+        commit_task_ =
+            forward_completion(environment_.commit_root(std::move(root)), std::move(on_commit));
+      });
   co_await completion;
 }
 
 Task<Status> StoreProxy::open(std::string root) {
-  const auto task = run_task<WithMap<Status>>(
+  const auto task = run_task<WithView<Status>>(
       [this, root](LogStore& store) { return publish_state_after(store.open(root)); });
-  WithMap<Status> result = co_await task;
-  confirmed_map_ = std::move(result.second);
+  WithView<Status> result = co_await task;
+  if (result.first) {
+    confirmed_view_ = std::move(result.second);
+    switch_view(confirmed_view_);
+  }
   co_return result.first;
 }
 
@@ -173,14 +261,7 @@ Task<Result<Bytes>> StoreProxy::read_metadata() {
   return run_task<Result<Bytes>>(&LogStore::read_metadata);
 }
 
-void StoreProxy::read_sectors(BlockRange range, SectorMasks unneeded_sectors,
-                              MutableByteSpan destination, Callback<Status> on_complete) {
-  loop_.post_to_worker([this, range, unneeded = std::move(unneeded_sectors), destination,
-                        on_result = bind_to_pool_loop(std::move(on_complete))]() mutable {
-    loop_.get_runtime().request_polling();
-    backend_->store->read_sectors(range, std::move(unneeded), destination, std::move(on_result));
-  });
-}
+void StoreProxy::start_read(StoreRead read) { dispatcher_->start_read(std::move(read)); }
 
 Task<Result<std::vector<BlockRange>>> StoreProxy::find_allocated_ranges(BlockRange range) {
   return run_task<Result<std::vector<BlockRange>>>(
@@ -203,38 +284,43 @@ Task<ExclusiveBlockCounts> StoreProxy::count_exclusive_blocks(uint64_t position)
 }
 
 Task<Result<std::string>> StoreProxy::write_checkpoint(const CheckpointBatch& batch) {
-  const auto task = run_task<WithMap<Result<std::string>>>([this, &batch](LogStore& store) {
+  const auto task = run_task<WithView<Result<std::string>>>([this, &batch](LogStore& store) {
     return publish_state_after(store.write_checkpoint(batch));
   });
-  WithMap<Result<std::string>> result = co_await task;
-  unconfirmed_map_ = std::move(result.second);
+  WithView<Result<std::string>> result = co_await task;
+  unconfirmed_view_ = std::move(result.second);
   co_return result.first;
 }
 
 void StoreProxy::confirm_checkpoint() {
-  confirmed_map_ = std::exchange(unconfirmed_map_, {});
+  confirmed_view_ = std::exchange(unconfirmed_view_, nullptr);
+  switch_view(confirmed_view_);
   loop_.post_to_worker([this] { backend_->store->confirm_checkpoint(); });
 }
 
 void StoreProxy::handle_disk_state_change() {
   for (size_t index = 0; index < kShelfCount; ++index) {
-    loop_.post_to_worker([this, index, session = reservation_.get_session(index)]() mutable {
-      backend_->disks.set_session(index, std::move(session));
+    const ShelfSession& session = reservation_.get_session(index);
+    loop_.post_to_worker([this, index, session] { backend_->disks.set_session(index, session); });
+    post_to_readers([index, session](StoreReader& reader) {
+      reader.get_sessions().set_session(index, session);
     });
   }
 }
 
-uint64_t StoreProxy::get_used_bytes() const { return confirmed_map_.used_blocks * kBlockSize; }
+uint64_t StoreProxy::get_used_bytes() const {
+  return confirmed_view_->map.used_blocks * kBlockSize;
+}
 
 uint64_t StoreProxy::get_volume_used_bytes(VolumeId volume_id) const {
-  return confirmed_map_.get_mapped_blocks(volume_id) * kBlockSize;
+  return confirmed_view_->map.get_mapped_blocks(volume_id) * kBlockSize;
 }
 
 uint64_t StoreProxy::get_volume_private_bytes(VolumeId volume_id) const {
-  return count_private_blocks(confirmed_map_, volume_id) * kBlockSize;
+  return count_private_blocks(confirmed_view_->map, volume_id) * kBlockSize;
 }
 
-bool StoreProxy::is_reclaiming() const { return confirmed_map_.has_sweep(); }
+bool StoreProxy::is_reclaiming() const { return confirmed_view_->map.has_sweep(); }
 
 StoreUsage StoreProxy::get_usage() const {
   return {.used_bytes = get_used_bytes(), .degraded_bytes = status_->degraded_bytes};

@@ -3,15 +3,19 @@
 #include "base/lifetime_guard.h"
 #include "base/remote_task_runner.h"
 #include "shelf/client/shelf_reservation.h"
-#include "store/map/block_map.h"
+#include "store/worker/delegated_sessions.h"
+#include "store/worker/read_dispatcher.h"
 #include "store/worker/store_worker.h"
 
 namespace pairstore {
 
 class LogStore;
+class StoreReader;
+struct StoreCaches;
 
-// A Store for a pool's event loop that runs a LogStore on the StoreWorker, so that checkpoints,
-// garbage collection and disk reads take no time from the hosts' requests. Calls keep their order.
+// A Store for a pool's event loop that runs a LogStore on the StoreWorker, and reads on its
+// reader threads, so that checkpoints, garbage collection and disk reads take no time from the
+// hosts' requests.
 // Status queries return what the worker last published: it does so after each checkpoint and each
 // change of a disk's state, and periodically. Only an operator's disk commands wait for the worker.
 class StoreProxy final : public Store, private DiskManager {
@@ -22,15 +26,15 @@ class StoreProxy final : public Store, private DiskManager {
   StoreProxy& operator=(const StoreProxy&) = delete;
   ~StoreProxy() override;
 
-  // Blocks until the worker has stopped using the memory of the checkpoint's batch and of reads.
+  // Blocks until all threads have stopped using the memory of the checkpoint's batch and of reads.
   // Call it before that memory is freed. No callback runs afterwards, and only destruction may
   // follow.
   void close();
 
   Task<Status> open(std::string root) override;
   Task<Result<Bytes>> read_metadata() override;
-  void read_sectors(BlockRange range, SectorMasks unneeded_sectors, MutableByteSpan destination,
-                    Callback<Status> on_complete) override;
+  void start_read(StoreRead read) override;
+  [[nodiscard]] size_t get_reader_count() const override { return readers_.size(); }
   Task<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override;
   Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) override;
   Task<std::vector<BlockSharing>> find_block_sharing(BlockRange range) override;
@@ -58,9 +62,6 @@ class StoreProxy final : public Store, private DiskManager {
   Status accept_replacement(DiskAddress disk, bool accepts_data_loss) override;
   void start_scrub() override;
 
-  // Returns a callback for one call on the worker, which runs callback on the pool's loop.
-  template <typename T>
-  Callback<T> bind_to_pool_loop(Callback<T> callback) const;
   // Starts a task on the worker, and returns its result.
   template <typename T>
   Task<T> run_task(std::function<Task<T>(LogStore&)> start_task);
@@ -68,15 +69,28 @@ class StoreProxy final : public Store, private DiskManager {
   // Blocks until the worker has run command, and makes its effect visible in status_.
   void run_disk_command(absl::FunctionRef<void(DiskManager&)> command);
   void set_status(std::shared_ptr<const PublishedStatus> status);
+  void switch_view(std::shared_ptr<const ReadView> view);
+  void send_read_batch(size_t thread_index, ReadBatch batch);
+  // Calls a copy of function with each StoreReader, on that reader's thread.
+  template <typename Function>
+  void post_to_readers(const Function& function);
+
+  // For the thread of loop.
+  void post_to_pool_loop(WorkerLoop& loop, Callback<> callback) const;
+  DelegatedShelfSessions::Callbacks make_session_callbacks(WorkerLoop& loop,
+                                                           Callback<> on_disk_state_change);
+  Callback<ReadBatch> make_result_callback(WorkerLoop& loop, size_t thread_index);
+  void create_reader(size_t reader_index, Epoch epoch);
 
   // The remaining methods run on the worker.
   void create_backend(Epoch epoch);
-  void post_to_pool_loop(Callback<> callback) const;
   Task<> commit_root(std::string root);
   std::shared_ptr<const PublishedStatus> collect_status();
   void publish_status();
+  // Pins the latest checkpoint until the dispatcher unpins it, and publishes its segments.
+  std::shared_ptr<const ReadView> publish_checkpoint();
   template <typename T>
-  Task<std::pair<T, BlockMapState>> publish_state_after(Task<T> task);
+  Task<std::pair<T, std::shared_ptr<const ReadView>>> publish_state_after(Task<T> task);
 
   StoreWorker& worker_;
   WorkerLoop& loop_;
@@ -84,10 +98,13 @@ class StoreProxy final : public Store, private DiskManager {
   StoreEnvironment environment_;
   LifetimeGuard lifetime_;  // Until close().
   RemoteTaskRunner task_runner_;
-  std::unique_ptr<Backend> backend_;  // Only for the worker.
-  // Copies of the store's, so that the used space changes at the moment of confirm_checkpoint().
-  BlockMapState confirmed_map_;
-  BlockMapState unconfirmed_map_;
+  std::shared_ptr<StoreCaches> caches_;
+  std::unique_ptr<Backend> backend_;                   // Only for the worker.
+  std::vector<std::unique_ptr<StoreReader>> readers_;  // Each is only for its own thread.
+  std::optional<ReadDispatcher> dispatcher_;           // Until close().
+  // The used space changes at the moment of confirm_checkpoint().
+  std::shared_ptr<const ReadView> confirmed_view_ = std::make_shared<ReadView>();
+  std::shared_ptr<const ReadView> unconfirmed_view_;
   std::shared_ptr<const PublishedStatus> status_;
   Task<> commit_task_;
 };

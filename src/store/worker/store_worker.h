@@ -5,33 +5,47 @@
 
 namespace pairstore {
 
-// The event loop on which a controller runs a pool's store, and what that loop keeps between
+// An event loop on which a controller runs part of a pool's store, and what that loop keeps between
 // epochs. It stays connected to the shelves, so that a takeover waits for no handshake.
-class StoreWorker {
+class StoreThread {
  public:
   struct State {
     ShelfClients shelves;
     Task<> cache_release_task;
   };
 
-  StoreWorker(std::unique_ptr<WorkerLoop> loop, const PoolLocator& pool) : loop_(std::move(loop)) {
+  StoreThread(std::unique_ptr<WorkerLoop> loop, const PoolLocator& pool) : loop_(std::move(loop)) {
     loop_->post_to_worker([this, pool] {
       state_.shelves = connect_to_shelves(loop_->get_runtime(), pool, std::nullopt);
     });
   }
-  StoreWorker(const StoreWorker&) = delete;
-  StoreWorker& operator=(const StoreWorker&) = delete;
-  ~StoreWorker() {
+  StoreThread(const StoreThread&) = delete;
+  StoreThread& operator=(const StoreThread&) = delete;
+  ~StoreThread() {
     loop_->run_on_worker([this] { state_ = {}; });
   }
 
   [[nodiscard]] WorkerLoop& get_loop() const { return *loop_; }
-  // Only for the worker.
+  // Only for this thread.
   [[nodiscard]] State& get_state() { return state_; }
 
  private:
   std::unique_ptr<WorkerLoop> loop_;
   State state_;
+};
+
+// The thread that writes a pool's checkpoints, and its reader threads. It reads too if it has none.
+class StoreWorker : public StoreThread {
+ public:
+  using StoreThread::StoreThread;
+
+  void add_reader(std::unique_ptr<WorkerLoop> loop, const PoolLocator& pool) {
+    readers_.emplace_back(std::move(loop), pool);
+  }
+  [[nodiscard]] std::deque<StoreThread>& get_readers() { return readers_; }
+
+ private:
+  std::deque<StoreThread> readers_;
 };
 
 }  // namespace pairstore

@@ -43,8 +43,10 @@ SimulatedCluster::SimulatedCluster(ClusterOptions options)
     shelves_.emplace_back(world_, get_pool(), index).power_on();
   }
   for (size_t index = 0; index < kControllerCount; ++index) {
-    const PoolNodeOptions node_options{
-        .pool = get_pool(), .controller_index = index, .master_key = options.master_key};
+    const PoolNodeOptions node_options{.pool = get_pool(),
+                                       .controller_index = index,
+                                       .master_key = options.master_key,
+                                       .core_count = options.core_count};
     controllers_.emplace_back(world_, node_options).power_on();
   }
   start_pool_creation(operator_process_, get_pool());

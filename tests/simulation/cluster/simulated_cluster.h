@@ -21,7 +21,8 @@ ClusterConfig make_cluster_config(uint64_t capacity_bytes = 64 * kMiB,
 struct ClusterOptions {
   uint64_t seed = 1;
   ClusterConfig config = make_cluster_config();
-  std::string master_key;  // Empty disables encryption.
+  std::string master_key;   // Empty disables encryption.
+  uint32_t core_count = 0;  // Of each controller. It determines the number of reader threads.
 };
 
 class SimulatedCluster {

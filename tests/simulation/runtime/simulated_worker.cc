@@ -8,11 +8,18 @@ namespace {
 constexpr DurationRange kWakeupDelay{std::chrono::microseconds(1), std::chrono::microseconds(50)};
 constexpr DurationRange kPreemptionDelay{kWakeupDelay.max, std::chrono::milliseconds(10)};
 constexpr double kPreemptionProbability = 0.02;
+constexpr TimePoint kNoStall = TimePoint::min();
 
 class DelayedQueue {
  public:
-  DelayedQueue(Clock& clock, Random& random)
-      : random_(random), timer_(clock.create_timer([this] { run_callbacks(); })) {}
+  DelayedQueue(Clock& clock, Random& random, const TimePoint& stall_end_time)
+      : random_(random), timer_(clock.create_timer([this, &clock, &stall_end_time] {
+          if (clock.get_time() < stall_end_time) {
+            timer_->start(stall_end_time - clock.get_time());
+          } else {
+            run_callbacks();
+          }
+        })) {}
 
   void post_callback(Callback<> callback) {
     callbacks_.push_back(std::move(callback));
@@ -33,8 +40,10 @@ class DelayedQueue {
 
 class SimulatedWorker final : public WorkerLoop {
  public:
-  SimulatedWorker(Runtime& runtime, Random& random)
-      : runtime_(runtime), worker_queue_(runtime, random), parent_queue_(runtime, random) {}
+  SimulatedWorker(Runtime& runtime, Random& random, const TimePoint& stall_end_time)
+      : runtime_(runtime),
+        worker_queue_(runtime, random, stall_end_time),
+        parent_queue_(runtime, random, kNoStall) {}
   ~SimulatedWorker() override { worker_queue_.run_callbacks(); }
 
   void post_to_worker(Callback<> callback) override {
@@ -60,8 +69,9 @@ class SimulatedWorker final : public WorkerLoop {
 
 }  // namespace
 
-std::unique_ptr<WorkerLoop> create_simulated_worker(Runtime& runtime, Random& random) {
-  return std::make_unique<SimulatedWorker>(runtime, random);
+std::unique_ptr<WorkerLoop> create_simulated_worker(Runtime& runtime, Random& random,
+                                                    const TimePoint& stall_end_time) {
+  return std::make_unique<SimulatedWorker>(runtime, random, stall_end_time);
 }
 
 }  // namespace pairstore::simulation

@@ -6,7 +6,9 @@
 namespace pairstore::simulation {
 
 // The worker shares the event loop of runtime. Callbacks in each direction have random delays, so
-// that each side acts on outdated knowledge of the other, as two threads do.
-std::unique_ptr<WorkerLoop> create_simulated_worker(Runtime& runtime, Random& random);
+// that each side acts on outdated knowledge of the other, as two threads do. The worker runs no
+// posted callback before stall_end_time, which can change and must outlive it.
+std::unique_ptr<WorkerLoop> create_simulated_worker(Runtime& runtime, Random& random,
+                                                    const TimePoint& stall_end_time);
 
 }  // namespace pairstore::simulation

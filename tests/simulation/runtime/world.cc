@@ -14,8 +14,13 @@ void Process::kill() {
   world_.get_network().close_sockets(loop_, machine_.is_powered_on());
   machine_.get_storage().close_files(loop_);
   while (!objects_.empty()) objects_.pop_back();
+  worker_count_ = 0;
   loop_.discard_events();
   resume();
+}
+
+void Process::stall_worker(size_t worker_index, Duration duration) {
+  if (worker_index < worker_count_) stall_end_times_[worker_index] = get_time() + duration;
 }
 
 std::unique_ptr<Timer> Process::create_timer(Callback<> on_expiry) {
@@ -50,7 +55,9 @@ uint64_t Process::generate_random() { return world_.get_random().draw_bits(); }
 uint64_t Process::get_boot_id() const { return machine_.get_boot_id(); }
 
 Result<std::unique_ptr<WorkerLoop>> Process::start_worker() {
-  return create_simulated_worker(*this, world_.get_random());
+  if (worker_count_ == stall_end_times_.size()) stall_end_times_.emplace_back();
+  TimePoint& stall_end_time = stall_end_times_[worker_count_++] = TimePoint::min();
+  return create_simulated_worker(*this, world_.get_random(), stall_end_time);
 }
 
 Machine::Machine(World& world, std::string name)

@@ -10,6 +10,7 @@
 // No fault occurs unless the test injects it. The World must outlive all objects that use it.
 #pragma once
 
+#include <deque>
 #include <list>
 #include <string>
 
@@ -43,6 +44,9 @@ class Process final : public Runtime {
   // completes disk operations.
   void freeze() { loop_.set_frozen(true); }
   void resume() { loop_.set_frozen(false); }
+  // Delays what is posted to one worker, as if its thread were not scheduled. Workers are numbered
+  // in the order of their start. Does nothing if there is no such worker.
+  void stall_worker(size_t worker_index, Duration duration);
   // Simulates SIGKILL, and destroys the adopted objects. Other existing timers, streams, listeners
   // and disk files never call back again. The Process can be used again at once, as its own
   // restart. Not allowed inside a callback of this process.
@@ -85,6 +89,8 @@ class Process final : public Runtime {
   std::string name_;
   EventLoop loop_;
   LinkNetwork link_network_{*this};
+  std::deque<TimePoint> stall_end_times_;  // By worker index. Only grows.
+  size_t worker_count_ = 0;
   std::vector<std::shared_ptr<void>> objects_;
 };
 

@@ -48,6 +48,16 @@ Task<> restart_host(Fault fault) {
   co_return;
 }
 
+// Worker 0 is the store's, and the others are readers. A longer stall would be a hang.
+Task<> stall_thread(Fault fault) {
+  constexpr size_t kMaxWorkerCount = 3;
+  const Duration duration = std::min(
+      fault.duration, fault.context.cluster.get_pool().get_settings().watchdog.hang_timeout);
+  fault.get_controller().get_process().stall_worker(
+      fault.context.random.draw_below(kMaxWorkerCount), duration);
+  co_return;
+}
+
 Task<> freeze_process(Fault fault, Process& process) {
   process.freeze();
   co_await fault.wait_until_end();
@@ -119,6 +129,7 @@ std::vector<FaultType> list_process_faults() {
           {"toggle_journal_sync", toggle_journal_sync},
           {"reboot_controller_cleanly", reboot_controller_cleanly},
           {"kill_watchdog", kill_watchdog},
+          {"stall_thread", stall_thread},
           {"kill_shelf", kill_shelf},
           {"restart_host", restart_host},
           {"freeze_controller", freeze_controller},

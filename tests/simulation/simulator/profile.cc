@@ -1,5 +1,6 @@
 #include "simulation/simulator/profile.h"
 
+#include "config/thread_plan.h"
 #include "config/validation.h"
 
 namespace pairstore::simulation {
@@ -48,12 +49,13 @@ std::string Profile::to_string() const {
   return fmt::format(
       "fault_mode={} round_count={} host_count={} capacity_bytes={} data_disks_per_shelf={} "
       "journal_sync={} recovers_stale_mirror={} peer_timeout={}s shelf_timeout={}s "
-      "session_expiry={}s",
+      "session_expiry={}s reader_count={}",
       kModeNames[std::to_underlying(fault_mode)], round_count, host_count, pool.capacity_bytes,
       pool.data_disks_per_shelf, settings.journal.sync,
       settings.takeover.on_stale_mirror == StaleMirrorPolicy::kRecover,
       to_seconds(settings.detection.peer_timeout), to_seconds(settings.detection.shelf_timeout),
-      to_seconds(settings.session.expiry));
+      to_seconds(settings.session.expiry),
+      plan_threads({.cluster = &cluster.config}, cluster.core_count).reader_count);
 }
 
 Profile generate_profile(uint64_t seed) {
@@ -89,6 +91,7 @@ Profile generate_profile(uint64_t seed) {
     config.settings.session = {.expiry = config.settings.detection.host_timeout,
                                .max_count = profile.host_count + random.choose_value({3, 5})};
   }
+  profile.cluster.core_count = random.choose_value({1, 6, 64});
   PAIRSTORE_CHECK(validate_cluster_config(config));
   return profile;
 }

@@ -107,6 +107,17 @@ inline void expect_pass_with_probe(std::string_view probe, InjectFaults inject_f
   EXPECT_GT(result.probe_counts[probe], 0) << probe;
 }
 
+// For a scenario in which the requests in flight decide whether the probe is reached.
+inline void expect_variants_pass_with_probe(std::string_view probe, InjectFaults inject_faults) {
+  uint64_t probe_count = 0;
+  for (uint64_t seed = 0; seed < kVariantCount; ++seed) {
+    RunResult result = run_scenario(inject_faults, seed);
+    EXPECT_EQ(result.violation, std::nullopt) << "seed " << seed;
+    probe_count += result.probe_counts[probe];
+  }
+  EXPECT_GT(probe_count, 0) << probe;
+}
+
 inline constexpr const char* kLostWritePattern =
     "^lost commit|^wrong read|lacks acknowledged writes";
 

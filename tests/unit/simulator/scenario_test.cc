@@ -302,9 +302,10 @@ TEST(ScenarioTest, UnacknowledgedRecordsOfARestartedOwnerAreNoGap) {
 }
 
 TEST(ScenarioTest, UnacknowledgedRecordsOfARestartedOwnerAreNoGapWithAStaleMirror) {
-  expect_pass_with_probe("takeover.uses_fallback", [](Scenario& scenario) {
+  const auto inject_faults = [](Scenario& scenario) {
     lose_journal_after_restarts(scenario, /*link_outage=*/3s);
-  });
+  };
+  expect_variants_pass_with_probe("takeover.uses_fallback", inject_faults);
 }
 
 // The owner restarts and loses its journal soon after a takeover that left unacknowledged records
@@ -324,13 +325,7 @@ TEST(ScenarioTest, AbandonedRecordsOfTheFormerOwnerAreNoGap) {
     lose_journal_after_restarts(scenario, /*link_outage=*/20ms);
     scenario.set_checkpoints_blocked(false);
   };
-  uint64_t fallback_count = 0;
-  for (uint64_t seed = 0; seed < kVariantCount; ++seed) {
-    RunResult result = run_scenario(inject_faults, seed);
-    EXPECT_EQ(result.violation, std::nullopt) << "seed " << seed;
-    fallback_count += result.probe_counts["takeover.uses_fallback"];
-  }
-  EXPECT_GT(fallback_count, 0);
+  expect_variants_pass_with_probe("takeover.uses_fallback", inject_faults);
 }
 
 TEST(MutationTest, UnacknowledgedRecordsAreAGapWithoutTheRetainedJournalId) {

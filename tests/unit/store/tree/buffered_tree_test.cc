@@ -71,7 +71,8 @@ class BufferedTreeTest : public testing::TestWithParam<uint64_t> {
   std::unique_ptr<SegmentArray> array_ = create_segment_array(environment_);
   SegmentLog log_{*array_};
   TimeSlicer slicer_{bed_.get_runtime()};
-  PageStore pages_{log_, slicer_, 0};
+  PageCache cache_{0};
+  PageStore pages_{log_, slicer_, cache_};
   BufferedTree tree_{pages_, kOptions, {}};
   std::map<TreeKey, uint64_t> model_;
   std::set<uint64_t> stored_values_;  // Put, and not reported as replaced.
