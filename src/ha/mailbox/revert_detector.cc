@@ -49,13 +49,23 @@ Task<Status> RevertDetector::verify_replica(std::bitset<kShelfCount> voters) {
   record_probe("revert.replica_checked");
   const JournalPosition committed = decode_position(record_.committed());
   bool is_outdated = is_unknown_position(committed);
+  size_t readable_count = 0;
   for (size_t index = 0; index < kShelfCount && !is_outdated; ++index) {
     if (!voters[index]) continue;
-    is_outdated = co_await has_unknown_log_record(index, std::max(replica.committed, committed));
+    const Result<bool> has_unknown_record =
+        co_await has_unknown_log_record(index, std::max(replica.committed, committed));
+    is_outdated = has_unknown_record.value_or(false);
+    if (has_unknown_record) ++readable_count;
     if (!reservation_.get_shelf_state(index)) {
       co_return make_error(ErrorCode::kUnavailable, "{} failed while its log disk was being read",
                            node_.shelves[index]->get_name());
     }
+  }
+  if (!is_outdated && readable_count < kShelfMajority && !voters.all()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "fewer than two log disks are readable, so {} cannot rule out that it was "
+                         "reverted to an earlier state",
+                         node_.get_name());
   }
   if (!is_outdated) co_return Status();
   if (record_.owner_journal_id() == replica.journal.get_journal_id()) {
@@ -113,7 +123,8 @@ bool RevertDetector::is_unknown_record(const proto::ShelfState& state) const {
          sent->second != compute_crc32c(view_as_bytes(state.mailbox_record()));
 }
 
-Task<bool> RevertDetector::has_unknown_log_record(size_t shelf_index, JournalPosition start) {
+Task<Result<bool>> RevertDetector::has_unknown_log_record(size_t shelf_index,
+                                                          JournalPosition start) {
   const JournalRing& ring = node_.replica.get_ring();
   const uint64_t end_offset = align_down(ring.get_head().offset, kBlockSize) + kBlockSize;
   JournalPosition position = start;
@@ -130,7 +141,11 @@ Task<bool> RevertDetector::has_unknown_log_record(size_t shelf_index, JournalPos
                                             .opcode = ShelfOpcode::kRead},
                                            completion.make_callback());
     const Result<ByteSpan> blocks = co_await completion;
-    if (!blocks || blocks->size() != length) co_return false;
+    if (!blocks) co_return forward_error(blocks);
+    if (blocks->size() != length) {
+      co_return make_error(ErrorCode::kProtocolError, "a read returned {} bytes, expected {}",
+                           blocks->size(), length);
+    }
     while (position.offset < read_offset + length && ring.contains(position)) {
       ByteSpan bytes = blocks->subspan(position.offset - read_offset);
       const RecordHeader logged = consume_struct<RecordHeader>(bytes).value_or(RecordHeader());
@@ -149,15 +164,20 @@ Task<bool> RevertDetector::has_unknown_log_record(size_t shelf_index, JournalPos
 
 // The mailbox's committed position lags by up to detection.heartbeat_interval.
 Task<> RevertDetector::check_log_disk(size_t shelf_index) {
-  const JournalPosition start =
-      std::max(node_.replica.committed, decode_position(record_.committed()));
-  const bool has_unknown_record = co_await has_unknown_log_record(shelf_index, start);
-  if (has_unknown_record) {
-    callbacks_.on_revert(mark_replica_outdated(node_.shelves[shelf_index]->get_name()));
-    co_return;
+  while (reservation_.get_held_state(shelf_index)) {
+    const JournalPosition start =
+        std::max(node_.replica.committed, decode_position(record_.committed()));
+    const Result<bool> has_unknown_record = co_await has_unknown_log_record(shelf_index, start);
+    if (has_unknown_record.value_or(false)) {
+      callbacks_.on_revert(mark_replica_outdated(node_.shelves[shelf_index]->get_name()));
+      co_return;
+    }
+    is_log_checked_.set(shelf_index);
+    is_log_unreadable_[shelf_index] = !has_unknown_record;
+    admission_timer_->start(Duration::zero());
+    if (has_unknown_record) co_return;
+    co_await sleep_for(node_.runtime, node_.get_settings().detection.heartbeat_interval);
   }
-  is_log_checked_.set(shelf_index);
-  admission_timer_->start(Duration::zero());
 }
 
 // Mailbox writes and log writes use separate connections, of which a revert may break only one.
@@ -174,6 +194,13 @@ Task<> RevertDetector::check_connections(size_t shelf_index) {
   admission_timer_->start(Duration::zero());
 }
 
+bool RevertDetector::has_surviving_session() const {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (has_answered_[index] && reservation_.is_voting(index)) return true;
+  }
+  return false;
+}
+
 bool RevertDetector::has_verified_majority() {
   std::bitset<kShelfCount> verified;
   std::bitset<kShelfCount> voters;
@@ -183,14 +210,16 @@ bool RevertDetector::has_verified_majority() {
                       (held ? is_log_checked_[index] : !!reservation_.get_shelf_state(index));
     voters[index] = held ? callbacks_.can_vote(index, *held) : reservation_.is_voting(index);
   }
+  // The only other copy of a record on an unreadable log disk can be on the third shelf.
+  if (is_disk_log_required(record_) && !has_surviving_session()) voters &= ~is_log_unreadable_;
   return (verified & voters).count() >= kShelfMajority || verified.all();
 }
 
 // Without the disk log, only the partner has the commits since the last mailbox write.
 bool RevertDetector::is_partner_awaited() const {
-  if (last_unlogged_version_ < confirmed_version_ || node_.partner.get_alert()) return false;
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    if (has_answered_[index] && reservation_.is_voting(index)) return false;  // It has survived.
+  if (last_unlogged_version_ < confirmed_version_ || node_.partner.get_alert() ||
+      has_surviving_session()) {
+    return false;
   }
   return node_.partner.get_heartbeat_count() == partner_heartbeat_count_ ||
          node_.partner.find_standby_status(reservation_.get_epoch()) == nullptr;

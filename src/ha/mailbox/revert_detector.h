@@ -28,7 +28,8 @@ class RevertDetector {
                  const proto::MailboxRecord& record, Callbacks callbacks);
 
   // Checks an indexed replica against the adopted record and the log disks of voters. Fails, or
-  // clears Replica::is_indexed, if they have records that it lacks.
+  // clears Replica::is_indexed, if they have records that it lacks. Also fails if a log disk is
+  // unreadable and the third shelf is absent.
   Task<Status> verify_replica(std::bitset<kShelfCount> voters);
 
   // Call before the current record is sent to a shelf.
@@ -42,10 +43,11 @@ class RevertDetector {
   [[nodiscard]] bool is_unknown_position(const JournalPosition& position) const;
   [[nodiscard]] bool is_unknown_record(const proto::ShelfState& state) const;
   // True if the log disk continues the ring at or after start with another record of
-  // record_.epoch().
-  Task<bool> has_unknown_log_record(size_t shelf_index, JournalPosition start);
+  // record_.epoch(). Fails if the disk cannot be read.
+  Task<Result<bool>> has_unknown_log_record(size_t shelf_index, JournalPosition start);
   Task<> check_log_disk(size_t shelf_index);
   Task<> check_connections(size_t shelf_index);
+  [[nodiscard]] bool has_surviving_session() const;
   [[nodiscard]] bool has_verified_majority();
   [[nodiscard]] bool is_partner_awaited() const;
   void admit_verified_sessions();
@@ -61,8 +63,9 @@ class RevertDetector {
   uint64_t last_unlogged_version_ = 0;
   // Both connections have answered a request that was sent after the last session started.
   std::bitset<kShelfCount> has_answered_;
-  std::bitset<kShelfCount> is_log_checked_;  // In the held session.
-  uint64_t partner_heartbeat_count_ = 0;     // When the last session started.
+  std::bitset<kShelfCount> is_log_checked_;     // In the held session.
+  std::bitset<kShelfCount> is_log_unreadable_;  // In its last check.
+  uint64_t partner_heartbeat_count_ = 0;        // When the last session started.
   std::optional<TimePoint> partner_deadline_;
   std::array<Task<>, kShelfCount> connection_checks_;
   std::array<Task<>, kShelfCount> log_checks_;

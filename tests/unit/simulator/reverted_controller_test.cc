@@ -26,6 +26,8 @@ struct Revert {
   bool writes_after_revert = false;
   // The shelves have granted a higher epoch, under which nothing was written.
   bool is_epoch_over = false;
+  // This shelf's log disk is unreadable, and the next shelf starts a second late.
+  std::optional<size_t> unreadable_shelf_index;
 };
 
 Bytes make_block(uint8_t value) { return Bytes(kBlockSize, std::byte{value}); }
@@ -90,12 +92,22 @@ std::optional<int> read_after_revert(const Revert& revert, Mutation mutation = k
   restored.other.get_machine().get_storage().restore_snapshot(
       lost.other.get_machine().get_storage().take_snapshot());
   if (revert.other == OtherController::kRunning) restored.other.start();
+  const size_t late_shelf_index = revert.unreadable_shelf_index
+                                      ? (*revert.unreadable_shelf_index + 1) % kShelfCount
+                                      : kShelfCount;
   for (size_t index = 0; index < kShelfCount; ++index) {
     SimulatedShelf& shelf = cluster.get_shelf(index);
     shelf.kill();
     shelf.get_storage().restore_snapshot(
         lost.cluster.get_shelf(index).get_storage().take_snapshot());
-    if (!revert.writes_after_revert) shelf.start();
+    if (!revert.writes_after_revert && index != late_shelf_index) shelf.start();
+  }
+  if (revert.unreadable_shelf_index) {
+    restored.world.run_for(20ms);
+    DiskConditions& conditions =
+        cluster.get_shelf(*revert.unreadable_shelf_index).get_storage().get_conditions();
+    conditions.read_failure_probability = 1;
+    conditions.failing_path_substring = "-log";
   }
   if (revert.is_epoch_over) reserve_next_epoch(restored);
   // The other controller has been running all the time, so its watchdog reports no exit.
@@ -113,6 +125,10 @@ std::optional<int> read_after_revert(const Revert& revert, Mutation mutation = k
     for (size_t index = 0; index < kShelfCount; ++index) cluster.get_shelf(index).start();
   }
   Task<Result<Bytes>> read = read_volume(cluster.add_client("reader"), restored.volume_id, 0, 512);
+  if (revert.unreadable_shelf_index) {
+    restored.world.run_for(1s);
+    cluster.get_shelf(late_shelf_index).start();
+  }
   const bool has_reply = restored.world.run_until([&] { return !read.is_running(); }, 10s);
   get_test_hooks().mutation = kNoMutation;
   const Result<Bytes> data = has_reply ? read.take_result() : std::unexpected(Error());
@@ -149,6 +165,18 @@ TEST(RevertedControllerTest, ATakeoverDoesNotTrustRevertedMemory) {
       revert.delay = delay;
       EXPECT_EQ(read_after_revert(revert), 2)
           << "controller " << revert.controller_index << ", delay " << to_milliseconds(delay);
+    }
+  }
+}
+
+TEST(RevertedControllerTest, AnUnreadableLogDiskDoesNotRuleOutARevert) {
+  const Revert owner{.other = OtherController::kDownBeforeSnapshot};
+  const Revert partner{.controller_index = 1, .other = OtherController::kDownAtRevert};
+  for (Revert revert : {owner, partner}) {
+    for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+      revert.unreadable_shelf_index = shelf_index;
+      EXPECT_EQ(read_after_revert(revert), 2)
+          << "controller " << revert.controller_index << ", shelf " << shelf_index;
     }
   }
 }
