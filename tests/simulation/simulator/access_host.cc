@@ -2,11 +2,13 @@
 
 #include "base/test_hooks.h"
 #include "protocol/principal.h"
+#include "runtime/condition.h"
 
 namespace pairstore::simulation {
 namespace {
 
 constexpr Duration kMaxWriteLifetime = std::chrono::microseconds(300);
+constexpr Duration kClaimRetryInterval = std::chrono::milliseconds(250);
 
 template <typename T>
 Status expect_refusal(const Result<T>& result, ErrorCode expected_code, std::string_view request) {
@@ -64,6 +66,11 @@ Task<Status> AccessHost::run_scenario(WriterHost& first, WriterHost& second) {
   Status status =
       expect_refusal(attachment, ErrorCode::kReservationConflict, "a second writer's attach");
   if (!status) co_return status;
+  // The wait for an unreachable boot would count as a stall of this round.
+  if (first.identity && get_context().profile.fault_mode != FaultMode::kSingle &&
+      get_context().random.draw_bool(0.1)) {
+    co_return co_await replace_boot(first);
+  }
   const uint64_t scenario_index = get_context().random.draw_below(4);
   if (scenario_index == 0) co_return co_await succeed_dead_process(first);
   status = co_await fail_over(*first.client, *second.client);
@@ -78,6 +85,12 @@ Task<Status> AccessHost::run_scenario(WriterHost& first, WriterHost& second) {
 
 Task<Status> AccessHost::register_host(WriterHost& host, std::string name, bool has_cluster_file) {
   host.config = *get_context().cluster.get_pool().cluster;
+  if (get_context().random.draw_bool(0.7)) {
+    host.identity = {.machine_name = name,
+                     .machine_id = derive_writer_id(name),
+                     .origin_digest = derive_writer_id(name),
+                     .boot_id = ++last_number_};
+  }
   if (has_cluster_file) {
     host.origin = name;
     restart_host(host);
@@ -96,8 +109,8 @@ Task<Status> AccessHost::register_host(WriterHost& host, std::string name, bool 
 }
 
 void AccessHost::restart_host(WriterHost& host) {
-  host.client =
-      create_pool_client(get_process(), {.cluster = &host.config}, {.origin = host.origin});
+  host.client = create_pool_client(get_process(), {.cluster = &host.config},
+                                   {.identity = host.identity, .origin = host.origin});
 }
 
 Task<Status> AccessHost::set_shared(bool is_shared) {
@@ -170,6 +183,43 @@ Task<Status> AccessHost::succeed_dead_process(WriterHost& host) {
   const uint64_t value = ++last_number_;
   if (status) status = co_await write_sectors(*host.client, range_, value);
   if (status) status = co_await verify_value(*host.client, value, "a process restart");
+  co_return status;
+}
+
+// The original either dies in a write, or keeps running beside its clone.
+Task<Status> AccessHost::replace_boot(WriterHost& original) {
+  WriterHost clone{
+      .config = original.config, .origin = original.origin, .identity = original.identity};
+  clone.identity->boot_id = ++last_number_;
+  restart_host(clone);
+  const bool is_reboot = get_context().random.draw_bool();
+  if (is_reboot) {
+    const Task<Status> unanswered_write = write_sectors(*original.client, range_, ++last_number_);
+    co_await sleep_for(get_process(),
+                       get_context().random.draw_duration({.max = kMaxWriteLifetime}));
+    restart_host(original);  // The new client opens no session before its first request.
+  }
+  Status status = co_await clone.client->attach_volume(range_.volume_id, /*is_forced=*/false);
+  const auto is_refused = [&status] {
+    return !status && (status.error().code == ErrorCode::kClaimPending ||
+                       status.error().code == ErrorCode::kReservationConflict);
+  };
+  while (is_reboot && is_refused()) {
+    co_await sleep_for(get_process(), kClaimRetryInterval);
+    status = co_await clone.client->attach_volume(range_.volume_id, /*is_forced=*/false);
+  }
+  if (is_refused()) {
+    status = co_await write_sectors(*original.client, range_, ++last_number_);
+  } else if (status) {
+    const uint64_t value = ++last_number_;
+    status = co_await write_sectors(*clone.client, range_, value);
+    if (status) {
+      status = co_await write_sectors(*original.client, range_, ++last_number_);
+      status = expect_refusal(status, ErrorCode::kReservationConflict, "a replaced boot's write");
+    }
+    if (status) status = co_await verify_value(*clone.client, value, "a boot's replacement");
+  }
+  co_await sleep_for(get_process(), Duration::zero());  // A callback must not destroy its client.
   co_return status;
 }
 

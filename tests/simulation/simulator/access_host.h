@@ -7,7 +7,8 @@ namespace pairstore::simulation {
 
 // Acts as an administrator and two hosts, which are registered or are machines with the cluster
 // file. In each round, one host takes a volume from the other by force while that one writes, or a
-// restore fences both from the shared volume, or a process succeeds one that has died in a write.
+// restore fences both from the shared volume, or a process or a boot succeeds one that has died in
+// a write. Most hosts state an identity, and the others act as those of an earlier release.
 class AccessHost final : public Host {
  public:
   static constexpr const char* kVolumeName = "failover";
@@ -19,6 +20,7 @@ class AccessHost final : public Host {
     proto::HostRecord record;
     ClusterConfig config;
     std::string origin;  // Empty unless the host has the cluster file.
+    std::optional<WriterIdentity> identity;
     std::unique_ptr<PoolClient> client;
   };
 
@@ -34,6 +36,7 @@ class AccessHost final : public Host {
   Task<Status> restart_fenced_host(WriterHost& fenced_host, PoolClient& writer);
   Task<Status> restore_shared_volume(PoolClient& first, PoolClient& second);
   Task<Status> succeed_dead_process(WriterHost& host);
+  Task<Status> replace_boot(WriterHost& original);
   Task<Status> fail_over(PoolClient& old_writer, PoolClient& new_writer);
   Task<Status> revoke_host(WriterHost& host);
 
