@@ -81,7 +81,7 @@ def test_services_from_installation_to_removal(machine):
     machine.start_systemd()
     machine.run(f"""{install_command}
         pairstore config generate /site --pair a,b,s0,s1,s2 --manager m --pool-size 64M \
-            --journal-size 16M --set {' --set '.join(SETTINGS)}
+            --journal-size 16M --nvme a,b --set {' --set '.join(SETTINGS)}
         rm /site/certificates/ca.key
         cp -a /site/. /etc/pairstore; chown -R pairstore: /etc/pairstore""")
     nodes = json.loads(machine.run("pairstore config nodes --json"))["nodes"]
