@@ -26,6 +26,7 @@ struct HostPath {
   ClientId client_id = 0;  // 0 in a protocol whose sessions do not span controllers.
   VolumeId volume_id = 0;  // A volume that the client has accessed on this path, or 0.
   bool is_relayed = false;
+  uint64_t boot_id = 0;  // The WriterIdentity::boot_id of a stock host.
 
   bool operator==(const HostPath&) const = default;
 };

@@ -17,6 +17,7 @@ proto::HostPathList::Path encode_path(std::string_view protocol, const HostPath&
   entry.set_credential_id(path.credential_id);
   entry.set_client_id(path.client_id);
   entry.set_volume_id(path.volume_id);
+  entry.set_boot_id(path.boot_id);
   return entry;
 }
 
@@ -139,10 +140,12 @@ void PathTable::add_local_paths() {
 }
 
 void PathTable::add_partner_paths() {
+  partner_boots_.clear();
   const auto list = parse_message<proto::HostPathList>(view_as_bytes(encoded_partner_paths_));
   if (!list) return;
   for (const proto::HostPathList::Path& entry : list->paths()) {
     if (Client* client = add_partner_client(entry)) client->paths.reaches_partner = true;
+    if (entry.boot_id() != 0) partner_boots_.emplace(entry.credential_id(), entry.boot_id());
   }
   const auto known_disconnects = std::exchange(partner_disconnects_, {});
   for (const proto::HostPathList::Path& entry : list->disconnected_paths()) {

@@ -51,6 +51,10 @@ class PathTable {
   // Returns the names of the hosts that reach this controller, or may be reconnecting to it, and do
   // not reach the partner. A handover would take their last path.
   [[nodiscard]] std::vector<std::string> list_hosts_without_partner() const;
+  // True if the partner has reported a path with this boot_id, which is not 0.
+  [[nodiscard]] bool has_partner_path(CredentialId credential_id, uint64_t boot_id) const {
+    return partner_boots_.contains({credential_id, boot_id});
+  }
   // True if any host reaches the partner.
   [[nodiscard]] bool is_partner_reached() const;
   // True if hosts need this controller, and none of them reaches it directly.
@@ -95,6 +99,7 @@ class PathTable {
   // Until when each orderly disconnect from this controller is reported to the partner.
   absl::btree_map<ClientKey, TimePoint> disconnect_expiry_times_;
   absl::btree_set<std::string> partner_disconnects_;  // Serialized HostPathList.Path messages.
+  absl::btree_set<std::pair<CredentialId, uint64_t>> partner_boots_;
   std::string encoded_paths_;
   std::string encoded_partner_paths_;
   uint64_t partner_incarnation_ = 0;

@@ -62,6 +62,8 @@ class PoolPort {
   // controller has read that pool's mailbox.
   [[nodiscard]] virtual std::optional<Uuid> find_target_uuid(size_t pool_index) const = 0;
 
+  // True if the partner has a path with the credential_id and boot_id of this one.
+  [[nodiscard]] virtual bool has_partner_path(const HostPath& path) const = 0;
   // The host has closed path on purpose, and will not try to restore it.
   virtual void report_disconnect(const FrontEnd& front_end, const HostPath& path) = 0;
 };

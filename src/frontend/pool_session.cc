@@ -63,6 +63,16 @@ void PoolSession::postpone_expiry() {
   channel_->submit_request({.client_id = client_id_, .opcode = HostOpcode::kKeepalive}, ByteSpan());
 }
 
+void PoolSession::confirm_partner_path() {
+  if (!is_ready_ || !options_.identity || std::exchange(has_confirmed_partner_path_, true)) return;
+  proto::Command command;
+  command.mutable_access()->mutable_confirm_partner_path();
+  submit_request({.opcode = HostOpcode::kCommand}, view_as_bytes(command.SerializeAsString()),
+                 control_held_bytes_, [this](const Result<ByteSpan>& result) {
+                   has_confirmed_partner_path_ = result.has_value();
+                 });
+}
+
 void PoolSession::submit_request(HostRequest request, RequestPayload payload, uint64_t& held_bytes,
                                  ReplyCallback on_reply) {
   request.client_id = client_id_;

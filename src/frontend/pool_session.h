@@ -39,6 +39,8 @@ class PoolSession {
   // follow.
   void close(bool is_final);
   void postpone_expiry();
+  // Tells the pool, once, that the partner sees the host with the same identity.
+  void confirm_partner_path();
 
   [[nodiscard]] bool can_submit() const { return is_ready_; }
   // Fills in the request ID. held_bytes is the FlowControl account to charge until the reply.
@@ -63,6 +65,7 @@ class PoolSession {
   std::unique_ptr<RequestChannel> channel_;
   ClientId client_id_ = 0;
   bool is_ready_ = false;
+  bool has_confirmed_partner_path_ = false;
   uint64_t next_sequence_number_ = 0;
   uint64_t control_held_bytes_ = 0;
   absl::btree_map<uint64_t, PendingRequest> pending_requests_;  // By sequence number.

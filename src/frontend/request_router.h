@@ -43,6 +43,9 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   [[nodiscard]] std::optional<Uuid> find_target_uuid(size_t pool_index) const override {
     return targets_.find_uuid(pool_index);
   }
+  [[nodiscard]] bool has_partner_path(const HostPath& path) const override {
+    return paths_.has_partner_path(path.credential_id, path.boot_id);
+  }
   void report_disconnect(const FrontEnd& front_end, const HostPath& path) override {
     paths_.record_disconnect(front_end.get_traits(), path);
   }

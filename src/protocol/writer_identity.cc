@@ -5,6 +5,20 @@
 #include "protocol/principal.h"
 
 namespace pairstore {
+namespace {
+
+// The paths of one NVMe initiator differ in the address if they use two networks. They differ in
+// the Host Identifier if it lacks /etc/nvme/hostid, because Linux 6.1 then generates one per
+// connection.
+bool may_be_other_path(const WriterIdentity& holder, const WriterIdentity& writer,
+                       bool has_same_address) {
+  if (!holder.is_stock()) return false;
+  if (has_same_address && holder.host_identifier_digest == 0) return true;
+  return (holder.controller_mask & writer.controller_mask) == 0 &&
+         (has_same_address || holder.host_identifier_digest == writer.host_identifier_digest);
+}
+
+}  // namespace
 
 WriterIdentity WriterIdentity::get_boot_scope() const {
   WriterIdentity scope = *this;
@@ -40,16 +54,18 @@ WriterMatch compare_writers(const WriterIdentity& holder, std::string_view holde
   using enum WriterMatch;
   if (holder.host_name != writer.host_name) return kOtherMachine;
   const bool has_addresses = !holder_address.empty() && !writer_address.empty();
+  const bool has_same_address = has_addresses && holder_address == writer_address;
   if (holder.has_same_machine(writer)) {
     const bool has_other_boot = holder.boot_id != 0 && writer.boot_id != 0
                                     ? holder.boot_id != writer.boot_id
                                     : has_addresses && holder_address != writer_address;
-    return has_other_boot ? kOtherBoot : kSameBoot;
+    return has_other_boot && !may_be_other_path(holder, writer, has_same_address) ? kOtherBoot
+                                                                                  : kSameBoot;
   }
   if (!holder.is_anonymous() && !writer.is_anonymous() && holder.is_stock() == writer.is_stock()) {
     return kOtherMachine;
   }
-  if (has_addresses && holder_address == writer_address) return kSameBoot;
+  if (has_same_address) return kSameBoot;
   // A host file is meant for one machine, and the cluster file is not.
   return !holder.is_administrator() || (holder.is_anonymous() && holder_address.empty())
              ? kOtherBoot
@@ -62,16 +78,23 @@ uint64_t derive_writer_id(std::string_view text) {
   return std::max(*consume_struct<uint64_t>(input), kStockMachineId + 1);
 }
 
-WriterIdentity make_stock_identity(std::string host_name, std::string_view host_identifier) {
-  return {.host_name = std::move(host_name),
-          .machine_name = "nvme",
-          .machine_id = kStockMachineId,
-          .boot_id = host_identifier.empty() ? 0 : derive_writer_id(host_identifier)};
+WriterIdentity make_stock_scope(std::string host_name) {
+  return {.host_name = std::move(host_name), .machine_name = "nvme", .machine_id = kStockMachineId};
+}
+
+WriterIdentity make_stock_identity(std::string host_name, std::string_view host_identifier,
+                                   std::string_view address, size_t controller_index) {
+  WriterIdentity identity = make_stock_scope(std::move(host_name));
+  identity.boot_id = derive_writer_id(std::string(host_identifier).append(address));
+  identity.host_identifier_digest = derive_writer_id(host_identifier);
+  identity.controller_mask = 1U << controller_index;
+  return identity;
 }
 
 bool has_writer_identities(const proto::VolumeAccess& access) {
   const auto has_identity = [](const auto& entry) { return entry.has_identity(); };
-  return access.has_last_writer() || std::ranges::any_of(access.writers(), has_identity) ||
+  return access.has_last_writer() || access.fenced_nqn_digests_size() > 0 ||
+         std::ranges::any_of(access.writers(), has_identity) ||
          std::ranges::any_of(access.fences(), has_identity);
 }
 
@@ -83,6 +106,8 @@ proto::WriterIdentity encode_writer_identity(const WriterIdentity& identity) {
   message.set_origin_digest(identity.origin_digest);
   message.set_boot_id(identity.boot_id);
   message.set_socket_path(identity.socket_path);
+  message.set_host_identifier_digest(identity.host_identifier_digest);
+  message.set_controller_mask(identity.controller_mask);
   return message;
 }
 
@@ -92,7 +117,9 @@ WriterIdentity decode_writer_identity(const proto::WriterIdentity& message) {
           .machine_id = message.machine_id(),
           .origin_digest = message.origin_digest(),
           .boot_id = message.boot_id(),
-          .socket_path = message.socket_path()};
+          .socket_path = message.socket_path(),
+          .host_identifier_digest = message.host_identifier_digest(),
+          .controller_mask = message.controller_mask()};
 }
 
 }  // namespace pairstore

@@ -12,6 +12,7 @@ namespace pairstore {
 
 // The machine of every NVMe initiator. Its NQN, which the credential stands for, identifies it.
 inline constexpr uint64_t kStockMachineId = 1;
+inline constexpr uint32_t kBothControllersMask = 0b11;
 
 // A field is empty or 0 if the client has not stated it. In the scope of a fence, such a field
 // matches every value.
@@ -24,6 +25,10 @@ struct WriterIdentity {
   uint64_t origin_digest = 0;
   uint64_t boot_id = 0;
   std::string socket_path;  // Of a gateway, with C escapes.
+  // Only of an NVMe initiator. 0 in a holder whose Host Identifier varies between its connections.
+  uint64_t host_identifier_digest = 0;
+  // Only of an NVMe initiator: the controllers that are known to see it with boot_id.
+  uint32_t controller_mask = 0;
 
   [[nodiscard]] bool is_administrator() const { return host_name == kAdministratorHostName; }
   [[nodiscard]] bool is_anonymous() const { return machine_name.empty(); }
@@ -66,9 +71,12 @@ WriterMatch compare_writers(const WriterIdentity& holder, std::string_view holde
 // reveal text, as machine-id(5) prescribes for the machine ID.
 uint64_t derive_writer_id(std::string_view text);
 
-// Returns the identity of an NVMe initiator, given its Host Identifier. An empty one gives the
-// scope of all initiators of the host.
-WriterIdentity make_stock_identity(std::string host_name, std::string_view host_identifier);
+// Returns the scope of all NVMe initiators of the host.
+WriterIdentity make_stock_scope(std::string host_name);
+// Returns the identity of one initiator, as that controller sees it. Clones can differ in either of
+// host_identifier and address, so both make up its boot.
+WriterIdentity make_stock_identity(std::string host_name, std::string_view host_identifier,
+                                   std::string_view address, size_t controller_index);
 
 // True if a pool needs feature level 3 to store access.
 bool has_writer_identities(const proto::VolumeAccess& access);

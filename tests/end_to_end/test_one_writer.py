@@ -20,6 +20,9 @@ MACHINE_ID = make_machine_id("db1")
 # A holder is replaced after five host timeouts.
 SHORT_HOST_TIMEOUT = pytest.mark.cluster_settings(
     {**STALL_TOLERANT_SETTINGS, "detection.host_timeout": "600ms"})
+CLONE_DIFFERENCES = pytest.mark.parametrize(
+    "difference", [{"host_identifier": b"clone"}, {"source_host": "127.0.0.2"}],
+    ids=["host-identifier", "address"])
 
 
 @pytest.fixture(params=["registered", "cluster-file"])
@@ -91,24 +94,84 @@ def test_forced_attach_fences_the_other_gateway_of_its_machine(cluster, host):
 
 
 @SHORT_HOST_TIMEOUT
-def test_two_nvme_machines_with_one_nqn_never_both_write(cluster):
+@CLONE_DIFFERENCES
+def test_two_nvme_machines_with_one_nqn_never_both_write(cluster, difference):
     initiator = NvmeInitiator(cluster, "db1", cluster.create_volume("data"))
     namespace_id = get_namespace_id(cluster, "data")
     original = initiator.connect_path("pair0-a")
     assert original.write_sector(namespace_id, b"a") == SUCCESS
-    for difference in ({"host_identifier": b"clone"}, {"source_host": "127.0.0.2"}):
-        with pytest.raises(ConnectionRefusedError):
-            initiator.connect_path_once("pair0-a", **difference)
-        assert original.write_sector(namespace_id, b"a") == SUCCESS
+    with pytest.raises(ConnectionRefusedError):
+        initiator.connect_path_once("pair0-a", **difference)
+    assert original.write_sector(namespace_id, b"a") == SUCCESS
     assert any("second machine" in message for message in list_writer_events(cluster))
 
     original.drop_connections()
-    clone = initiator.connect_path("pair0-a", host_identifier=b"clone")
+    clone = initiator.connect_path("pair0-a", **difference)
     wait_until(lambda: clone.write_sector(namespace_id, b"b") == SUCCESS)
     clone.disconnect()
     returned = initiator.connect_path("pair0-a")
     assert returned.write_sector(namespace_id, b"x") == RESERVATION_CONFLICT
     assert returned.read_sector(namespace_id).data == b"b" * SECTOR_SIZE
+
+
+@CLONE_DIFFERENCES
+def test_nvme_host_whose_paths_differ_is_one_writer(cluster, difference):
+    initiator = NvmeInitiator(cluster, "db1", cluster.create_volume("data"))
+    namespace_id = get_namespace_id(cluster, "data")
+    first = initiator.connect_path("pair0-a")
+    second = initiator.connect_path("pair0-b", **difference)
+    assert first.write_sector(namespace_id, b"a") == SUCCESS
+    for command, path in [("takeover", second), ("giveback", first)]:
+        cluster.run(command, "pair0-a")
+        assert path.write_sector(namespace_id, b"b") == SUCCESS
+    if "host_identifier" in difference:
+        first.drop_connections()
+        first = initiator.connect_path("pair0-a", host_identifier=b"third")
+        assert first.write_sector(namespace_id, b"c") == SUCCESS
+    assert cluster.run_json("volume", "show", "data")["fences"] == []
+
+
+def test_forced_attach_fences_the_initiator_of_its_machine(cluster):
+    host = register_host(cluster, "db1", cluster.create_volume("data"))
+    initiator = NvmeInitiator(cluster, "other")
+    cluster.run("host", "delete", "other")
+    cluster.run("host", "set-nqn", "db1", "--nqn", initiator.nqn, "--allow-nqn-alone")
+    namespace_id = get_namespace_id(cluster, "data")
+    path = initiator.connect_path("pair0-a")
+    assert path.write_sector(namespace_id, b"a") == SUCCESS
+    path.drop_connections()
+    with Gateway(host, ["data"], "--force") as gateway:
+        write_block(gateway, "b")
+    path = initiator.connect_path("pair0-a")
+    assert path.write_sector(namespace_id, b"x") == RESERVATION_CONFLICT
+
+
+@pytest.mark.parametrize("commands, new_name", [
+    (["host delete db1"], "db1"),
+    (["volume unmap data db1", "host delete db1"], "db1"),
+    (["volume release data", "host delete db1"], "db2"),
+    (["host set-nqn db1", "volume unmap data db1"], "db2"),
+], ids=["deleted", "unmapped", "released", "nqn-removed"])
+def test_fence_follows_the_nqn_to_a_new_host(cluster, tmp_path, commands, new_name):
+    initiator = NvmeInitiator(cluster, "db1", cluster.create_volume("data"))
+    namespace_id = get_namespace_id(cluster, "data")
+    path = initiator.connect_path("pair0-a")
+    assert path.write_sector(namespace_id, b"a") == SUCCESS
+    path.drop_connections()
+    for command in commands:
+        cluster.run(*command.split())
+    assert cluster.run_json("volume", "show", "data")["fences"] == []
+    with Gateway(cluster, ["data"]) as gateway:
+        write_block(gateway, "b")
+    cluster.run("takeover", "pair0-a", "--ignore-host-paths")
+    cluster.run("host", "create", new_name, "--nqn", initiator.nqn, "--allow-nqn-alone",
+                "--output", tmp_path / "new.toml")
+    cluster.run("volume", "map", "data", new_name)
+    path = initiator.connect_path("pair0-b")
+    assert path.write_sector(namespace_id, b"x") == RESERVATION_CONFLICT
+    assert read_block(cluster) == b"b" * BLOCK_SIZE
+    cluster.run("volume", "unfence", "data", new_name)
+    assert path.write_sector(namespace_id, b"c") == SUCCESS
 
 
 @pytest.mark.parametrize("has_written", [False, True], ids=["first-write", "writer"])

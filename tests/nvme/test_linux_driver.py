@@ -20,6 +20,7 @@ def host(unstarted_cluster, tmp_path):
 
 def test_io_continues_through_crash_frozen_node_and_giveback(host):
     cluster = host.cluster
+    host.guest.run("rm /etc/nvme/hostid")  # Each connection then has another Host Identifier.
     host.create_volume("data")
     host.connect_all()
     host.start_load(host.wait_for_device("data"))
@@ -35,6 +36,7 @@ def test_io_continues_through_crash_frozen_node_and_giveback(host):
         cluster.wait_for_pools("pair0-a", current_owner="pair0-a", takeover_possible=True)
     assert host.verify_load() < MAX_PAUSE_SECONDS
     assert "I/O error" not in host.guest.read_console()
+    assert cluster.run_json("volume", "show", "data")["fences"] == []
 
 
 def test_digests_discard_and_volume_changes(host):

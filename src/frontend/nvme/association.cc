@@ -19,15 +19,12 @@ struct Batch {
 std::unique_ptr<PoolSession> create_host_session(Subsystem& subsystem, const HostIdentity& host,
                                                  const Initiator& initiator, Callback<> on_change,
                                                  Callback<const Error&> on_failure) {
-  std::optional<WriterIdentity> identity;
-  if (!initiator.host_identifier.empty())
-    identity = make_stock_identity(host.name, initiator.host_identifier);
   return std::make_unique<PoolSession>(
       PoolSession::Options{.clock = subsystem.runtime,
                            .port = subsystem.port,
                            .principal = host.get_principal(),
                            .incarnation = subsystem.runtime.generate_random(),
-                           .identity = identity,
+                           .identity = initiator.identity,
                            .peer_address = initiator.peer_address,
                            .on_change = std::move(on_change),
                            .on_failure = std::move(on_failure)});
@@ -149,7 +146,9 @@ void Association::handle_view_change() {
 void Association::handle_tick(Duration interval) {
   inactivity_.add_tick(interval);
   if (has_missed_keep_alive(kKeepAliveGracePeriod)) close("keep-alive timeout");
-  if (session_) session_->postpone_expiry();
+  if (!session_) return;
+  session_->postpone_expiry();
+  if (subsystem_.port.has_partner_path(get_path())) session_->confirm_partner_path();
 }
 
 void Association::close(std::string_view reason) {

@@ -21,7 +21,7 @@ struct Queue {
 
 // Tells apart the machines that connect with one NQN.
 struct Initiator {
-  std::string host_identifier;  // Of the Connect command. Empty for a session that does not write.
+  std::optional<WriterIdentity> identity;  // Absent for a session that does not write.
   std::string peer_address;
 
   bool operator==(const Initiator&) const = default;
@@ -72,6 +72,10 @@ class Association {
   // The same, but a host without a keep-alive timeout must have sent a command within idle_timeout.
   [[nodiscard]] bool is_host_reachable(Duration idle_timeout) const;
   [[nodiscard]] const Initiator& get_initiator() const { return initiator_; }
+  // Requires get_host().
+  [[nodiscard]] HostPath get_path() const {
+    return {.credential_id = host_->credential_id, .boot_id = initiator_.identity->boot_id};
+  }
   [[nodiscard]] uint16_t get_controller_id() const { return controller_id_; }
   [[nodiscard]] const std::optional<HostIdentity>& get_host() const { return host_; }
 

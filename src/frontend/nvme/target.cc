@@ -132,8 +132,8 @@ ProtocolTraits Target::get_traits() const { return kTraits; }
 std::vector<HostPath> Target::list_paths() const {
   std::vector<HostPath> paths;
   for (const auto& [id, association] : associations_) {
-    if (const auto& host = association.get_host(); host && association.is_host_active()) {
-      paths.push_back({.credential_id = host->credential_id});
+    if (association.get_host() && association.is_host_active()) {
+      paths.push_back(association.get_path());
     }
   }
   return paths;
@@ -237,8 +237,7 @@ std::expected<Association*, StatusCode> Target::create_association(Queue& queue,
                                                                    const Command& command,
                                                                    const ConnectData& request) {
   std::optional<HostIdentity> host;
-  const Initiator initiator{.host_identifier = {request.host_id.begin(), request.host_id.end()},
-                            .peer_address = queue.connection->get_peer_host()};
+  Initiator initiator{.peer_address = queue.connection->get_peer_host()};
   if (const std::string nqn = parse_nqn(request.subsystem_nqn); nqn != kDiscoveryNqn) {
     // After a final refusal, Linux deletes the path instead of connecting again.
     if (!subsystem_.view) return std::unexpected(StatusCode::kControllerBusy);
@@ -249,6 +248,9 @@ std::expected<Association*, StatusCode> Target::create_association(Queue& queue,
       return std::unexpected(StatusCode::kInvalidHost);
     }
     host = get_host_identity(*registered_host);
+    initiator.identity =
+        make_stock_identity(host->name, std::string(request.host_id.begin(), request.host_id.end()),
+                            initiator.peer_address, controller_index_);
     if (refuse_second_machine(*host, initiator))
       return std::unexpected(StatusCode::kControllerBusy);
   }

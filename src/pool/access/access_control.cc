@@ -216,7 +216,7 @@ Status AccessControl::check_command(CredentialId credential_id, const proto::Com
   if (credential_id == kAdministratorCredentialId || command.has_fence_earlier_sessions() ||
       command.has_close_session() || command.access().has_attach_volume() ||
       command.access().has_release_claims() || command.access().has_resume_writes() ||
-      command.move().has_activate_import()) {
+      command.access().has_confirm_partner_path() || command.move().has_activate_import()) {
     return {};
   }
   return make_error(
@@ -264,6 +264,10 @@ Status AccessControl::apply_command(const proto::AccessCommand& command, ClientI
     return {};
   }
   if (command.has_attach_volume()) return attach_volume(command.attach_volume(), client_id);
+  if (command.has_confirm_partner_path()) {
+    confirm_partner_path(client_id);
+    return {};
+  }
   if (command.has_put_host()) return put_host(command.put_host());
   if (command.has_release_claims()) {
     claims_.remove_session(client_id, /*keeps_claims=*/false);
@@ -332,6 +336,14 @@ void AccessControl::begin_typed_writers() {
   claims_.identify_writers(std::bind_front(&AccessControl::get_writer_identity, this));
 }
 
+void AccessControl::confirm_partner_path(ClientId client_id) {
+  WriterIdentity identity = get_writer_identity(client_id);
+  if (!identity.is_stock()) return;
+  identity.controller_mask = kBothControllersMask;
+  claims_.update_controller_mask(identity);
+  writer_sessions_.set_identity(client_id, std::move(identity));
+}
+
 void AccessControl::upgrade_writers() {
   claims_.identify_writers(std::bind_front(&AccessControl::get_writer_identity, this));
   // Release 0.1.0 recorded no writers of a shared volume, but a gateway's session names its volume.
@@ -387,6 +399,7 @@ void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access
   for (proto::VolumeAccess::Writer& writer : *access.mutable_writers()) {
     writer.clear_client_ids();
     writer.clear_peer_address();
+    if (writer.has_identity()) writer.mutable_identity()->clear_controller_mask();
   }
   for (proto::VolumeAccess::Fence& fence : *access.mutable_fences()) fence.clear_last_client_id();
   remove_volume(volume_id);
@@ -476,25 +489,66 @@ Status AccessControl::put_host(const proto::HostRecord& host) {
   const proto::HostRecord* stored = hosts_.find_by_name(host.name());
   const proto::HostRecord previous = stored == nullptr ? proto::HostRecord() : *stored;
   if (Status status = hosts_.put_host(host); !status) return status;
-  if (stored == nullptr || stored->credential_id() == previous.credential_id()) return {};
+  if (stored == nullptr) return {};
+  const bool is_same_host =
+      !is_host_deleted(*stored) && stored->registration_id() == previous.registration_id();
+  const bool has_same_nqn = is_same_host && stored->nqn() == previous.nqn();
+  if (!has_same_nqn) fence_former_nqn(previous);
+  if (stored->credential_id() != previous.credential_id())
+    revoke_credential(previous, is_same_host);
+  if (has_same_nqn) return {};
+  for (const auto& [name, volume] : catalog_.get_volumes()) transfer_nqn_fences(volume.id());
+  return {};
+}
 
+void AccessControl::revoke_credential(const proto::HostRecord& previous, bool is_rotation) {
   for (const ClientId client_id : sessions_.list_sessions(previous.credential_id())) {
     sessions_.close_session(client_id);
     end_session(client_id, /*keeps_claims=*/true);
   }
-  const bool is_rotation =
-      !is_host_deleted(host) && host.registration_id() == previous.registration_id();
-  if (!is_rotation) claims_.remove_host(host.name());
+  if (!is_rotation) claims_.remove_host(previous.name());
   const auto mappings = mappings_by_credential_.extract(previous.credential_id());
-  if (mappings.empty()) return {};
+  if (mappings.empty()) return;
   for (const auto& [volume_id, options] : mappings.mapped()) {
     if (is_rotation) {
-      add_mapping(volume_id, host.name(), options);
+      add_mapping(volume_id, previous.name(), options);
     } else {
-      remove_mapping(volume_id, host.name());
+      remove_mapping(volume_id, previous.name());
     }
   }
-  return {};
+}
+
+bool AccessControl::may_resend_writes(VolumeId volume_id, const proto::HostRecord& host) const {
+  const MappingOptions* mapping = find_mapping(host.credential_id(), volume_id);
+  const auto is_of_host = [&host](const WriterIdentity& writer) {
+    return writer.host_name == host.name() && (writer.is_stock() || writer.is_anonymous());
+  };
+  return has_typed_writers() && can_be_stock_host(host) && mapping != nullptr &&
+         !mapping->is_read_only &&
+         (may_reconnect_(host.name()) ||
+          absl::c_any_of(claims_.list_writers(volume_id), is_of_host));
+}
+
+void AccessControl::fence_former_nqn(const proto::HostRecord& previous) {
+  if (!has_typed_writers() || !can_be_stock_host(previous)) return;
+  const WriterIdentity initiators = make_stock_scope(previous.name());
+  const auto blocks_initiator = [&initiators](const auto& entry) {
+    return !entry.second.is_lifted() && entry.first.get_machine_scope().contains(initiators);
+  };
+  for (const auto& [name, volume] : catalog_.get_volumes()) {
+    if (may_resend_writes(volume.id(), previous) ||
+        absl::c_any_of(claims_.get_claim(volume.id()).fences, blocks_initiator)) {
+      claims_.fence_nqn(volume.id(), previous.nqn());
+    }
+  }
+}
+
+void AccessControl::transfer_nqn_fences(VolumeId volume_id) {
+  if (claims_.get_claim(volume_id).fenced_nqn_digests.empty()) return;
+  for (const auto& [host_name, options] : mappings_by_volume_[volume_id]) {
+    if (!options.is_read_only)
+      claims_.transfer_nqn_fence(volume_id, *hosts_.find_by_name(host_name));
+  }
 }
 
 Status AccessControl::map_volume(const Volume& volume,
@@ -513,6 +567,7 @@ Status AccessControl::map_volume(const Volume& volume,
   }
   if (command.is_read_only()) unmap_volume(volume.id(), host_name);
   add_mapping(volume.id(), host_name, options);
+  transfer_nqn_fences(volume.id());
   return {};
 }
 
@@ -531,15 +586,8 @@ void AccessControl::unmap_volume(VolumeId volume_id, const std::string& host_nam
   // Without a fence, the next mapping would admit the writes that the host has abandoned.
   const proto::HostRecord* host = hosts_.find_by_name(host_name);
   if (host != nullptr && check_mapping(host->credential_id(), volume_id, /*is_write=*/true)) {
-    // An initiator reconnects by itself as a new client, and sends the writes that it has queued.
-    const auto is_of_host = [&](const WriterIdentity& writer) {
-      return writer.host_name == host_name && (writer.is_stock() || writer.is_anonymous());
-    };
-    if (has_typed_writers() && can_be_stock_host(*host) &&
-        (may_reconnect_(host_name) ||
-         absl::c_any_of(claims_.list_writers(volume_id), is_of_host))) {
-      claims_.fence_scope(volume_id, make_stock_identity(host_name, ""));
-    }
+    if (may_resend_writes(volume_id, *host))
+      claims_.fence_scope(volume_id, make_stock_scope(host_name));
     claims_.fence_clients(volume_id, {.host_name = host_name});
   }
   remove_mapping(volume_id, host_name);

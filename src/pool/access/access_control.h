@@ -121,10 +121,18 @@ class AccessControl {
   // Fails if the host could not use the mapping while the volume is shared.
   [[nodiscard]] Status check_sharing(const Volume& volume, const proto::HostRecord& host,
                                      const MappingOptions& options) const;
+  // True if the stock host has a read-write mapping, and can have writes to resend when it
+  // reconnects, which it does by itself and as a new client.
+  [[nodiscard]] bool may_resend_writes(VolumeId volume_id, const proto::HostRecord& host) const;
   void begin_typed_writers();
+  void confirm_partner_path(ClientId client_id);
+  // An initiator is known by its NQN, so its fences must outlast the record that had the NQN.
+  void fence_former_nqn(const proto::HostRecord& previous);
+  void transfer_nqn_fences(VolumeId volume_id);
   void load_volume(VolumeId volume_id, const proto::VolumeAccess& access);
   Status attach_volume(const proto::AccessCommand::AttachVolume& command, ClientId client_id);
   Status put_host(const proto::HostRecord& host);
+  void revoke_credential(const proto::HostRecord& previous, bool is_rotation);
   Status map_volume(const Volume& volume, const proto::AccessCommand::MapVolume& command);
   Status share_volume(const Volume& volume, bool is_shared);
   void unmap_volume(VolumeId volume_id, const std::string& host_name);

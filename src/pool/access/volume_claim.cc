@@ -26,7 +26,9 @@ void VolumeClaim::load(const proto::VolumeAccess& access) {
            .is_held = !access.writer_host_name().empty(),
            .last_writer = access.has_last_writer() ? decode_writer_identity(access.last_writer())
                                                    : parse_writer_name(access.last_writer_name()),
-           .writer_change_count = access.writer_change_count()};
+           .writer_change_count = access.writer_change_count(),
+           .fenced_nqn_digests = {access.fenced_nqn_digests().begin(),
+                                  access.fenced_nqn_digests().end()}};
   for (const auto& fence : access.fences()) {
     fences[get_stored_identity(fence, fence.host_name())] = fence;
   }
@@ -68,6 +70,7 @@ void VolumeClaim::save(ClaimRules rules, bool includes_client_ids,
     access.set_last_writer_name(format_writer_name(last_writer));
   }
   access.set_writer_change_count(writer_change_count);
+  access.mutable_fenced_nqn_digests()->Add(fenced_nqn_digests.begin(), fenced_nqn_digests.end());
 }
 
 WriterMatch VolumeClaim::match_holder(ClaimRules rules, const WriterMap::value_type& holder,
@@ -96,6 +99,21 @@ bool VolumeClaim::is_inherited_by(ClaimRules rules, const WriterMap::value_type&
          (identity.is_anonymous() || (identity.has_same_machine(writer.identity) &&
                                       identity.socket_path == writer.identity.socket_path)) &&
          match_holder(rules, holder, writer) == WriterMatch::kSameBoot;
+}
+
+WriterIdentity VolumeClaim::refine_identity(ClaimRules rules, const WriterSession& writer) const {
+  WriterIdentity identity = writer.identity;
+  if (!identity.is_stock()) return identity;
+  for (const auto& holder : writers) {
+    const WriterIdentity& earlier = holder.first;
+    if (!earlier.is_stock() || match_holder(rules, holder, writer) != WriterMatch::kSameBoot)
+      continue;
+    if (earlier == identity) identity.controller_mask |= earlier.controller_mask;
+    if (earlier.host_identifier_digest != writer.identity.host_identifier_digest) {
+      identity.host_identifier_digest = 0;
+    }
+  }
+  return identity;
 }
 
 const WriterIdentity* VolumeClaim::find_other_holder(ClaimRules rules,

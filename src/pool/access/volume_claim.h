@@ -15,6 +15,8 @@ inline constexpr size_t kMaxWriterCount = 4096;
 inline constexpr size_t kMaxUnmergedFenceCount = 32;
 // Of one machine. Beyond it, the oldest refuses only the clients that its boot had.
 inline constexpr size_t kMaxBootFenceCount = 8;
+// Of one volume. Beyond it, the oldest is forgotten.
+inline constexpr size_t kMaxFencedNqnCount = 256;
 
 // The rules by which commands are decided. A replay applies those under which a record was written.
 enum class ClaimRules : uint8_t {
@@ -52,6 +54,7 @@ struct VolumeClaim {
   std::map<WriterIdentity, proto::VolumeAccess::Fence> fences;  // By scope.
   WriterIdentity last_writer;                                   // Without a socket path.
   uint64_t writer_change_count = 0;
+  std::vector<uint64_t> fenced_nqn_digests;  // See proto::VolumeAccess.
 
   void load(const proto::VolumeAccess& access);
   void save(ClaimRules rules, bool includes_client_ids, proto::VolumeAccess& access) const;
@@ -62,6 +65,8 @@ struct VolumeClaim {
   // True if the holder has no session, and the writer continues it under a more precise identity.
   static bool is_inherited_by(ClaimRules rules, const WriterMap::value_type& holder,
                               const WriterSession& writer);
+  // Returns the writer's identity, with what its earlier sessions have shown of an NVMe initiator.
+  [[nodiscard]] WriterIdentity refine_identity(ClaimRules rules, const WriterSession& writer) const;
   // Returns a writer that excludes the session, or null.
   [[nodiscard]] const WriterIdentity* find_other_holder(ClaimRules rules,
                                                         const WriterSession& writer) const;

@@ -121,6 +121,7 @@ void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
   const ClaimRules rules = get_rules();
   VolumeClaim& claim = claims_[volume_id];
   if (claim.is_shared && rules == ClaimRules::kFirstRelease) return;
+  const WriterIdentity identity = claim.refine_identity(rules, writer);
   std::erase_if(claim.writers, [&](const auto& holder) {
     return VolumeClaim::is_inherited_by(rules, holder, writer);
   });
@@ -134,7 +135,7 @@ void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
       }
     }
   }
-  VolumeClaim::Writer& entry = claim.insert_writer(rules, writer.identity);
+  VolumeClaim::Writer& entry = claim.insert_writer(rules, identity);
   entry.client_ids.insert(writer.client_id);
   if (!writer.peer_address.empty()) entry.peer_address = writer.peer_address;
   volumes_by_client_.emplace(writer.client_id, volume_id);
@@ -212,7 +213,7 @@ void WriterClaims::assign_claim(VolumeId volume_id, const std::string& host_name
     fence_clients(volume_id, host);
   }
   claim.insert_writer(get_rules(), claim.writers.empty() ? host : holder);
-  claim.lift_fences(make_stock_identity(host_name, ""));
+  claim.lift_fences(make_stock_scope(host_name));
 }
 
 void WriterClaims::fence_clients(VolumeId volume_id, const WriterIdentity& scope,
@@ -263,6 +264,20 @@ Status WriterClaims::lift_fences(const Volume& volume, std::string_view name) {
                     name, volume.name());
 }
 
+void WriterClaims::fence_nqn(VolumeId volume_id, std::string_view nqn) {
+  std::vector<uint64_t>& digests = claims_[volume_id].fenced_nqn_digests;
+  std::erase(digests, derive_writer_id(nqn));
+  if (digests.size() >= kMaxFencedNqnCount) digests.erase(digests.begin());
+  digests.push_back(derive_writer_id(nqn));
+}
+
+void WriterClaims::transfer_nqn_fence(VolumeId volume_id, const proto::HostRecord& host) {
+  if (!get_claim(volume_id).fenced_nqn_digests.empty() &&
+      std::erase(claims_[volume_id].fenced_nqn_digests, derive_writer_id(host.nqn())) > 0) {
+    fence_scope(volume_id, make_stock_scope(host.name()));
+  }
+}
+
 void WriterClaims::remove_host(const std::string& host_name) {
   for (auto& [volume_id, claim] : claims_) {
     std::erase_if(claim.fences,
@@ -290,6 +305,15 @@ void WriterClaims::update_peer_address(const WriterSession& writer) {
   for (const VolumeId volume_id : list_session_volumes(writer.client_id)) {
     for (auto& [identity, entry] : claims_[volume_id].writers) {
       if (entry.client_ids.contains(writer.client_id)) entry.peer_address = writer.peer_address;
+    }
+  }
+}
+
+void WriterClaims::update_controller_mask(const WriterIdentity& identity) {
+  for (auto& [volume_id, claim] : claims_) {
+    if (auto node = claim.writers.extract(identity); !node.empty()) {
+      node.key().controller_mask = identity.controller_mask;
+      claim.writers.insert(std::move(node));
     }
   }
 }
@@ -333,8 +357,8 @@ void WriterClaims::take_claim_by_force(VolumeId volume_id, const WriterSession& 
     const WriterIdentity& holder = entry.first;
     if (VolumeClaim::match_holder(get_rules(), entry, writer) != WriterMatch::kSameBoot) {
       fence_holder(volume_id, holder, &writer, /*includes_machine=*/true);
-    } else if (holder.is_gateway() && !writer.identity.is_anonymous() &&
-               holder.socket_path != writer.identity.socket_path) {
+    } else if (holder.is_stock() || (holder.is_gateway() && !writer.identity.is_anonymous() &&
+                                     holder.socket_path != writer.identity.socket_path)) {
       fence_scope(volume_id, holder.get_gateway_scope(), writer.first_client_id);
       ++claim.writer_change_count;
     } else {

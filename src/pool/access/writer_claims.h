@@ -62,11 +62,17 @@ class WriterClaims {
   void remove_writer(VolumeId volume_id, const WriterIdentity& identity);
   // name is that of a fence's scope, or of its machine or host.
   Status lift_fences(const Volume& volume, std::string_view name);
+  // Keeps a fence for an NQN that has left its host, until transfer_nqn_fence().
+  void fence_nqn(VolumeId volume_id, std::string_view nqn);
+  // If the host's NQN is fenced, fences the host's initiators instead.
+  void transfer_nqn_fence(VolumeId volume_id, const proto::HostRecord& host);
   // Requires that no client of the host can open a session any longer.
   void remove_host(const std::string& host_name);
   // If keeps_claims, the writer stays attached even if this was its last session.
   void remove_session(ClientId client_id, bool keeps_claims);
   void update_peer_address(const WriterSession& writer);
+  // Replaces the controller_mask of every writer with this identity.
+  void update_controller_mask(const WriterIdentity& identity);
   void set_shared(VolumeId volume_id, bool is_shared);
 
  private:

@@ -31,10 +31,11 @@ struct ConnectOptions {
   uint16_t queue_id = 0;
   uint16_t controller_id = kAnyControllerId;
   uint32_t keep_alive_timeout_ms = 0;
+  uint8_t host_identifier = 0;  // Its first byte.
 };
 
 inline Capsule make_connect(const ConnectOptions& options) {
-  ConnectData data{.controller_id = options.controller_id};
+  ConnectData data{.host_id = {options.host_identifier}, .controller_id = options.controller_id};
   std::ranges::copy(options.host_nqn, data.host_nqn.begin());
   std::ranges::copy(options.subsystem_nqn, data.subsystem_nqn.begin());
   return attach_data(make_fabrics_command(FabricsType::kConnect, uint32_t{options.queue_id} << 16U,

@@ -66,6 +66,31 @@ TEST_F(HostPathsTest, AutomaticGivebackWaitsForTheOneHostThatLacksThePath) {
   wait_for_owner(0);
 }
 
+TEST_F(HostPathsTest, CloneOnThePartnerDoesNotAlternateWithItsOriginal) {
+  Path original = connect_path(0);
+  EXPECT_EQ(write_block(original, 'a'), StatusCode::kSuccess);
+  Path partner_path = connect_path(1);
+  EXPECT_THAT(list_paths(), ElementsAre("alpha 2 2"));
+  partner_path = {};
+  world_.run_for(seconds(1));
+  ConnectOptions options = make_connect_options(host_);
+  options.host_identifier = 1;
+  Path clone = connect_path(1, options);
+  world_.run_for(seconds(1));
+
+  hand_over(0);
+  acknowledge_event(original, kAnaEvent);
+  acknowledge_event(clone, kAnaEvent);
+  EXPECT_EQ(write_block(clone, 'b'), StatusCode::kInternalPathError);
+  world_.run_for(seconds(11));
+  EXPECT_EQ(write_block(clone, 'b'), StatusCode::kSuccess);
+  wait_for_mirror(0);
+  hand_over(1);
+  acknowledge_event(original, kAnaEvent);
+  EXPECT_EQ(write_block(original, 'x'), StatusCode::kReservationConflict);
+  EXPECT_EQ(read_block_natively(), 'b');
+}
+
 TEST_F(HostPathsTest, HostWithoutVolumesAndManagerAreNotHosts) {
   const Path path =
       connect_path(0, make_connect_options(register_host("beta", /*allows_nqn_alone=*/true)));

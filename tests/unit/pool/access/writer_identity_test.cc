@@ -140,6 +140,28 @@ TEST_F(WriterIdentityTest, NewBootWaitsForTheWholeTimeoutUnderOneOwner) {
   EXPECT_THAT(attach_volume(*connect_from_boot(1)).error().message, testing::HasSubstr("unfence"));
 }
 
+TEST_F(WriterIdentityTest, NamesakesOnTwoMachinesNeverBothWrite) {
+  const auto connect = [this](uint64_t machine_id, uint64_t boot_id, const std::string& name) {
+    const WriterIdentity identity{
+        .machine_name = "one", .machine_id = machine_id, .boot_id = boot_id};
+    return create_pool_client(cluster_.get_runtime(), get_pool_as(alpha_),
+                              {.instance_name = name, .identity = identity});
+  };
+  const auto original = connect(2, 1, "database");
+  EXPECT_EQ(write_sector(*original), kOk);
+  const auto clone = connect(2, 2, "database");
+  EXPECT_EQ(write_sector(*clone), kOk);
+  cluster_.kill_owner();
+  EXPECT_EQ(write_sector(*original), kFenced);
+
+  // Another program keeps the claim on its machine.
+  const auto backup = connect(2, 2, "backup");
+  EXPECT_EQ(write_sector(*backup), kOk);
+  EXPECT_EQ(write_sector(*connect(3, 3, "database")), kReservationConflict);
+  EXPECT_EQ(write_sector(*clone), kFenced);
+  EXPECT_EQ(write_sector(*backup), kOk);
+}
+
 TEST_F(WriterIdentityTest, OnlyItsOwnMachineReplacesAnAbandonedGateway) {
   const auto abandoned = connect_from("one:/a.sock", "a");
   EXPECT_TRUE(attach_volume(*abandoned));
