@@ -95,10 +95,15 @@ Task<Status> DiskSet::recover_state() {
 }
 
 Task<> DiskSet::load_labels() {
-  std::vector<Task<>> loads;
-  loads.reserve(disks_.size());
-  for (const auto& disk : disks_) loads.push_back(disk->load_label());
-  for (const Task<>& load : loads) co_await load;
+  std::vector<std::pair<ShelfDisk*, Task<>>> loads;
+  for (const auto& disk : disks_) {
+    if (!disk->is_label_loaded()) loads.emplace_back(disk.get(), disk->load_label());
+  }
+  for (const auto& [disk, load] : loads) {
+    co_await load;
+    // The reservation has checked only the labels that were loaded then.
+    if (is_accepted_) disk->set_membership_status(check_membership(*disk));
+  }
   // In a tie the mailbox disk wins, because no reserve succeeds without it.
   for (const auto& disk : disks_) {
     if (disk->get_label().reservation().epoch() <= reservation_.epoch()) continue;

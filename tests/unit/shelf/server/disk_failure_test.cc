@@ -152,6 +152,34 @@ TEST_F(ShelfDiskFailureTest, MisplacedDiskIsRejected) {
   expect_data_disk_rejected("labelled as disk 3");
 }
 
+TEST_F(ShelfDiskFailureTest, ForeignDiskWhoseLabelLoadsLateIsNotAdopted) {
+  const auto assign_membership = [this](char uuid_byte) {
+    proto::Membership membership;
+    membership.set_pool_uuid(std::string(16, uuid_byte));
+    EXPECT_EQ(execute_request(kAssignMembership, membership.SerializeAsString()).status, kOk);
+  };
+  assign_membership('f');
+  std::filesystem::copy_file(data_path_, get_path("foreign"));
+  assign_membership('o');
+  server_.reset();
+  std::filesystem::rename(get_path("foreign"), data_path_);
+
+  // The label fails to load at the start and at the reserve.
+  Callback<Status> complete_sync;
+  intercepting_runtime_.intercept_next_operation(data_path_, complete_sync);
+  restart_server();
+  ASSERT_TRUE(run_until([&] { return complete_sync != nullptr; }));
+  complete_sync(io_error_);
+  const uint64_t reserve_id = send_reserve(2);
+  intercept_operation("data0")(io_error_);
+  adopt_session(reserve_id);
+
+  assign_membership('o');
+  const proto::DiskInfo disk = inspect_shelf().disks(kFirstDataDiskIndex);
+  EXPECT_EQ(disk.membership().pool_uuid(), std::string(16, 'f'));
+  EXPECT_THAT(disk.failure(), HasSubstr("another installation"));
+}
+
 TEST_F(ShelfDiskFailureTest, DiskWithCorruptLabelsIsRejected) {
   overwrite_data_disk(block_ + block_);
   expect_data_disk_rejected("label is missing or corrupt");
