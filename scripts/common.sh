@@ -19,7 +19,8 @@ install_packages() {
     if [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) != installed* ]]; then
       missing_packages+=("$package")
     fi
-  done < <(awk -v group="$1" '/^[a-z]/ && $2 ~ group { print $1 }' "${2:-scripts/packages.txt}")
+  done < <(awk -v group="$1" -v architecture="$(dpkg --print-architecture)" \
+    '/^[a-z]/ && $2 ~ group && (NF < 3 || $3 == architecture) { print $1 }' "${2:-scripts/packages.txt}")
   ((${#missing_packages[@]} > 0)) || return 0
   ((EUID == 0)) || as_root=(sudo)
   print_heading "Installing ${missing_packages[*]}"

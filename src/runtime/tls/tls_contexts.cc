@@ -5,9 +5,17 @@
 
 #include "base/logger.h"
 #include "runtime/tls/certificates.h"
+#include "runtime/tls/openssl_library.h"
 
 namespace pairstore {
 namespace {
+
+OpenSslHandle<SSL_CTX> create_context(const SSL_METHOD* method) {
+  OpenSslHandle<SSL_CTX> context(
+      SSL_CTX_new_ex(get_openssl_library(), kOpenSslPropertyQuery, method));
+  PAIRSTORE_CHECK(context);
+  return context;
+}
 
 void select_protocol(SSL_CTX& context) {
   PAIRSTORE_CHECK(SSL_CTX_set_min_proto_version(&context, TLS1_3_VERSION) == 1 &&
@@ -26,7 +34,7 @@ SSL_CTX& get_client_context(const TlsOptions& options) {
   const std::scoped_lock lock(mutex);
   OpenSslHandle<SSL_CTX>& context = contexts[{options.node_name, options.authority_pem}];
   if (!context) {
-    context.reset(SSL_CTX_new(TLS_client_method()));
+    context = create_context(TLS_client_method());
     require_certificate(*context, options);
   }
   return *context;
@@ -62,7 +70,7 @@ void require_certificate(SSL_CTX& context, const TlsOptions& options) {
 }
 
 Result<OpenSslHandle<SSL_CTX>> create_server_context(const TlsOptions& options) {
-  OpenSslHandle<SSL_CTX> context(SSL_CTX_new(TLS_server_method()));
+  OpenSslHandle<SSL_CTX> context = create_context(TLS_server_method());
   if (const Status status = present_certificate(*context, options); !status) {
     return forward_error(status);
   }

@@ -1,0 +1,2 @@
+add_executable(stream_benchmark stream_benchmark.cc)
+target_link_libraries(stream_benchmark PRIVATE pairstore_config_certificates pairstore_runtime_linux)

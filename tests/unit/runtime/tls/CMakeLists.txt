@@ -1,0 +1,1 @@
+pairstore_add_test(tls pairstore_config_certificates pairstore_runtime_tls)
