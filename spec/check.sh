@@ -16,6 +16,8 @@ none            CHECK_SAFETY                   3 2 1 0 0 0 2
 none            CHECK_SAFETY                   2 2 2 0 0 0 1
 none            CHECK_SYNC                     3 2 1 0 0 0 1
 none            CHECK_SYNC                     2 2 1 1 1 0 1
+none            CHECK_SYNC                     2 2 2 0 0 0 0
+none            CHECK_SYNC                     2 2 1 1 0 1 0
 none            CHECK_SYNC_CHANGE              3 2 1 0 0 0 0
 none            CHECK_SERVICE                  5 1 1 1 1 1 1
 none            CHECK_SERVICE                  7 1 1 0 0 0 0
@@ -28,7 +30,9 @@ no_stale_read   SKIP_READ_OWNERSHIP_CHECK      2 2 2 0 0 0 1
 no_false_gap    SKIP_FALLBACK                  3 2 1 0 0 0 2
 no_lost_write   SKIP_FALLBACK_JOURNAL_CHECK    3 3 1 0 0 0 0
 no_false_gap    SKIP_RETAINED_JOURNAL_ID       3 2 1 0 1 0 0
-no_lost_write   SKIP_DISK_LOG_WAIT             2 2 1 0 0 0 0
+log_reachable   SKIP_DISK_LOG_WAIT             2 2 1 0 0 0 0
+log_reachable   SKIP_GROUP_RESEND              2 2 2 0 0 0 0
+log_reachable   SKIP_LOG_WRITE_BACK            2 2 1 0 0 0 0
 no_false_gap    SKIP_EARLIER_LOG_PARTS         3 2 1 0 0 0 1
 service_returns SKIP_ANSWERS_BEFORE_STALE      5 1 1 1 1 1 1
 no_livelock     SKIP_BACKOFF_DOUBLING          7 1 1 0 0 0 0"

@@ -25,6 +25,10 @@
 #define newest_reply \
   shelves[(s + (get_order(first_reply) > get_order(second_reply) -> 1 : 2)) % 3].record
 
+inline clear_found_positions() {
+  for (k : 0 .. POSITION_BIT_COUNT - 1) { self.found_positions[k] = 0 }
+}
+
 inline end_epoch() {
   self.role = STANDBY;
   copy_record(self.record, empty_record);
@@ -39,8 +43,7 @@ inline end_epoch() {
   self.mirror_phase = UNMIRRORED;
   self.adopted_order = 0;
   self.partner_head = 0;
-  self.newest_chain = 0;
-  self.found_lsns = 0;
+  clear_found_positions();
   self.commit_state = UNBLOCKED;
   if
   :: !self.is_indexed -> self.tail = 0; self.head = 0; self.committed = 0
@@ -114,5 +117,6 @@ inline write_mailbox() {
      self.adopted_order = 0;
      advance_repairs(AWAITING_MAJORITY, VOTING)
   :: else
-  fi
+  fi;
+  check_log_copies()
 }

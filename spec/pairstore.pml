@@ -5,7 +5,8 @@
 #define CHECK_SERVICE
 #endif
 
-#if defined(SKIP_DISK_LOG_WAIT) || defined(SKIP_EARLIER_LOG_PARTS) || defined(CHECK_SYNC)
+#if defined(SKIP_DISK_LOG_WAIT) || defined(SKIP_EARLIER_LOG_PARTS) || \
+    defined(SKIP_GROUP_RESEND) || defined(SKIP_LOG_WRITE_BACK) || defined(CHECK_SYNC)
 #define INITIAL_SYNC true
 #else
 #define INITIAL_SYNC false
@@ -208,6 +209,7 @@ inline create_pool() {
   controllers[0].is_logging = INITIAL_SYNC;
   controllers[0].record.is_log_complete = INITIAL_SYNC;
   controllers[0].record.epoch = 1;
+  controllers[0].record.takeover_epoch = 1;
   controllers[0].record.version = 1;
   controllers[0].record.mirror_state = IN_SYNC;
   controllers[0].record.partner_journal_id = 1;

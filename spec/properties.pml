@@ -9,6 +9,7 @@ unsigned preemption_count : 2;
 
 // The name of a violated property appears in the verifier's message.
 hidden byte one_writer, no_lost_write, no_stale_read, no_false_gap, no_livelock, service_returns;
+hidden byte log_reachable, absent_index;
 #define CHECK(property, condition) property = (condition); assert(property)
 
 // No write lands on a shelf after a write of a later epoch, and no epoch has two writers.
@@ -29,11 +30,36 @@ inline check_adopted_chain() {
   fi
 }
 
+#define get_present_shelf(distance) shelves[(absent_index + distance) % 3]
+#define get_majority_record \
+  get_present_shelf((get_order(get_present_shelf(1).record) > \
+                     get_order(get_present_shelf(2).record) -> 1 : 2)).record
+
+// Any two shelves that may vote hold each acknowledged record after their newest record's
+// checkpoint, if that record says that the log is complete.
+inline check_log_copies() {
+  for (absent_index : 0 .. 2) {
+    if
+    :: get_present_shelf(1).record.version != 0 && get_present_shelf(2).record.version != 0 &&
+       get_majority_record.is_log_complete ->
+       records = get_majority_record.checkpoint;
+       for (k : 0 .. 2 * MAX_LSN - 1) {
+         chain = get_present_shelf(1 + k % 2).log.slots[k / 2];
+         find_last_record(chain);
+         records = records | last_record
+       }
+       CHECK(log_reachable, is_prefix(acknowledged, records))
+    :: else
+    fi
+  }
+}
+
 // A former owner commits only records that the latest owner has adopted.
 inline check_commit() {
   CHECK(no_lost_write,
         self.epoch == latest_epoch || is_prefix(self.committed, latest_adopted_chain));
-  acknowledged = acknowledged | self.committed
+  acknowledged = acknowledged | self.committed;
+  check_log_copies()
 }
 
 // A read that arrived when its controller lacked an acknowledged record is never answered.

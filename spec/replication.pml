@@ -3,14 +3,23 @@
 
 #define get_log_start(record) get_max(record.disk_log_start, record.checkpoint)
 #define must_complete_log (self.has_sync && !self.record.is_log_complete)
-#define next_log_slot get_max(session.logged_lsn, \
-  get_lsn((must_complete_log -> 0 : self.record.disk_log_start) | self.tail))
+#define get_logged_lsn(s) shelves[s].sessions[c].logged_lsn
+#define get_pair_lsn(a, b) \
+  (get_logged_lsn(a) < get_logged_lsn(b) -> get_logged_lsn(a) : get_logged_lsn(b))
+// A shelf that is behind skips what the other two have made durable, and so starts a new part.
+#ifdef SKIP_GROUP_RESEND
+#define skipped_lsn get_max(get_logged_lsn((s + 1) % 3), get_logged_lsn((s + 2) % 3))
+#else
+#define skipped_lsn get_pair_lsn((s + 1) % 3, (s + 2) % 3)
+#endif
+#define next_log_slot get_max(get_max(session.logged_lsn, skipped_lsn), get_lsn(self.committed))
 
 inline write_log_record() {
   check_shelf_write();
   erase_records(shelf.log, get_lsn(self.tail));
   session.logged_lsn = next_log_slot + 1;
-  shelf.log.slots[session.logged_lsn - 1] = self.journal.slots[session.logged_lsn - 1]
+  shelf.log.slots[session.logged_lsn - 1] = self.journal.slots[session.logged_lsn - 1];
+  check_log_copies()
 }
 
 #define next_commit_lsn (get_lsn(self.committed) + 1)
@@ -77,8 +86,7 @@ inline write_stale() {
   if
   :: !self.is_logging ->
      self.is_logging = true;
-     self.record.disk_log_start = self.committed;
-     self.record.earlier_log_starts = 0
+     self.record.disk_log_start = self.committed
   :: else
   fi;
 #ifndef SKIP_STALE_MAILBOX_WRITE

@@ -16,6 +16,7 @@
 #define get_lsn(p) (count_low_bits(p) + count_low_bits((p) >> 4) + count_low_bits((p) >> 8))
 #define get_epoch_shift(epoch) (1 + ((epoch) - 1) * MAX_WRITES)
 #define is_prefix(prefix, chain) (((prefix) & (chain)) == (prefix))
+#define is_of_epoch(p, epoch) ((p) >> get_epoch_shift(epoch) != 0)
 #define get_max(a, b) ((a) > (b) -> (a) : (b))
 
 // slots[i] is the position of the record with LSN i + 1, or 0. As in the real rings, records of an
@@ -37,7 +38,7 @@ typedef Record {
   unsigned second_fallback_journal_id : 4;
   bit blocks_commits;
   bit is_log_complete;
-  unsigned earlier_log_starts : 4;  // Bit i is set if an earlier part starts after LSN i.
+  unsigned takeover_epoch : 3;
   Position disk_log_start;
   Position committed;
   Position checkpoint;
@@ -114,18 +115,19 @@ typedef Controller {
   mtype:MirrorPhase mirror_phase;
   byte adopted_order;     // 0 once a record of this epoch has a majority.
   Position partner_head;  // From the heartbeat of a partner that can remain the mirror, or 0.
-  Position newest_chain;  // Among the journal and the log disks read so far.
-  byte found_lsns         // Bit i is set if one of those has the earlier part with LSN i + 1.
+  // By bit: the position of each record in the journal and the log disks read so far, or 0.
+  Position found_positions[POSITION_BIT_COUNT]
 }
 
 Shelf shelves[3];
 Controller controllers[2];
 byte last_journal_id;
+// The records that state, as a group's padding does, that their predecessors were durable.
+Position durability_proofs;
 
 // Scratch variables, never live between steps.
-hidden byte k;  // Loop index.
-hidden short chain;
-hidden byte part_lsns, is_part_intact;
+hidden byte k, bit_index;  // Loop indexes.
+hidden short chain, records, last_record;
 hidden Record empty_record;
 
 // In every step, c is the index of the acting controller and s that of the shelf.
@@ -160,7 +162,7 @@ inline copy_record(destination, source) {
   destination.second_fallback_journal_id = source.second_fallback_journal_id;
   destination.blocks_commits = source.blocks_commits;
   destination.is_log_complete = source.is_log_complete;
-  destination.earlier_log_starts = source.earlier_log_starts
+  destination.takeover_epoch = source.takeover_epoch
 }
 
 inline clear_fallback() {
@@ -179,6 +181,17 @@ inline follow_chain(ring, position) {
   od
 }
 
+// Sets last_record to the bit of the record that ends at position, or to 0, and bit_index to its
+// index.
+inline find_last_record(position) {
+  bit_index = 0;
+  do
+  :: (position) >> bit_index > 1 -> bit_index++
+  :: else -> break
+  od;
+  last_record = (position) & 1 << bit_index
+}
+
 // A later lap may overwrite a freed record at any time, so the model erases it at once.
 inline erase_records(ring, end_lsn) {
   for (k : 1 .. end_lsn) { ring.slots[k - 1] = 0 }
@@ -186,6 +199,11 @@ inline erase_records(ring, end_lsn) {
 
 inline append_record() {
   chain = (self.head >> get_epoch_shift(self.epoch)) + 1;
+  if
+  :: self.is_logging && has_majority(logged_lsn >= get_lsn(self.head)) ->
+     durability_proofs = durability_proofs | chain << get_epoch_shift(self.epoch)
+  :: else
+  fi;
   self.head = self.head | chain << get_epoch_shift(self.epoch);
   self.journal.slots[get_lsn(self.head) - 1] = self.head
 }

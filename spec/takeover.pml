@@ -14,7 +14,8 @@
 
 // A chain without the committed position belongs to an abandoned epoch, however high that is.
 #define get_rank(p) (is_prefix(self.record.committed, p) << 13 | \
-  (can_use_fallback && is_prefix(self.record.fallback_committed, p)) << 12 | (p))
+  is_prefix(get_log_start(self.record) | \
+            (can_use_fallback -> self.record.fallback_committed : 0), p) << 12 | (p))
 
 #ifdef SKIP_FALLBACK
 #define can_use_fallback false
@@ -66,25 +67,36 @@ inline update_fallback() {
   fi
 }
 
-// Has the same requirements as update_fallback().
-inline update_log_parts() {
-  chain = (self.record.mirror_state != IN_SYNC || self.record.is_log_complete
-             -> self.record.earlier_log_starts | 1 << get_lsn(self.record.disk_log_start) : 0);
-  chain = (chain | self.has_sync) & (1 << get_lsn(self.committed)) - 1;
-  self.record.earlier_log_starts = (self.committed == self.record.checkpoint -> 0 : chain);
-  self.record.is_log_complete =
-    self.has_sync && (self.record.is_log_complete || self.head == self.record.checkpoint);
-  self.record.disk_log_start = self.committed
+// Sets chain to the position up to which two log disks are known to hold the adopted disk log.
+inline find_logged_end() {
+  find_last_record(self.head);
+  chain = get_log_start(self.record);
+  if
+  :: is_of_epoch(self.record.committed, self.record.takeover_epoch) ->
+     chain = get_max(chain, self.record.committed)
+  :: else
+  fi;
+  if
+#ifdef SKIP_LOG_WRITE_BACK
+  :: true -> chain = self.head
+#else
+  :: is_of_epoch(self.head, self.record.takeover_epoch) && durability_proofs & last_record ->
+     chain = get_max(chain, self.head & ~last_record)
+  :: else
+#endif
+  fi
 }
 
 // Step 5.
 inline write_ownership_record() {
+  find_logged_end();
   if
-  :: self.record.mirror_state != IN_SYNC -> self.committed = get_log_start(self.record)
+  :: self.record.mirror_state != IN_SYNC -> self.committed = chain
   :: self.record.mirror_state == IN_SYNC && self.partner_head == self.head ->
      self.committed = self.head
   :: else ->
-     self.committed = get_max(self.record.committed, self.committed)
+     self.committed = get_max(get_max(self.record.committed, self.committed),
+                              (self.record.is_log_complete -> chain : 0))
   fi;
   self.role = CLAIMING;
   if
@@ -93,7 +105,10 @@ inline write_ownership_record() {
 #endif
   :: else ->
      update_fallback();
-     update_log_parts();
+     self.record.is_log_complete =
+       self.has_sync && (self.record.is_log_complete || self.head == self.record.checkpoint);
+     self.record.disk_log_start = self.committed;
+     self.record.takeover_epoch = self.epoch;
      if
      :: self.record.owner != c -> self.record.partner_journal_id = self.record.owner_journal_id
      :: else
@@ -116,22 +131,11 @@ inline claim_pool_unless_gap() {
   fi
 }
 
-// Adds to found_lsns each part before disk_log_start of which ring has every record.
-inline find_earlier_parts(ring, is_readable) {
-  part_lsns = 0;
-  is_part_intact = true;
-  for (k : get_lsn(self.tail) .. get_lsn(self.record.disk_log_start) - 1) {
-    part_lsns = part_lsns | 1 << k;
-    is_part_intact = is_part_intact && (is_readable) && ring.slots[k] != 0 &&
-                     is_prefix(ring.slots[k], self.record.disk_log_start);
-    if
-    :: k + 1 == get_lsn(self.record.disk_log_start) ||
-       self.record.earlier_log_starts >> (k + 1) & 1 ->
-       self.found_lsns = self.found_lsns | (is_part_intact -> part_lsns : 0);
-       part_lsns = 0;
-       is_part_intact = true
-    :: else
-    fi
+// Adds the records of ring after LSN first_lsn to found_positions.
+inline collect_records(ring, first_lsn) {
+  for (k : first_lsn .. MAX_LSN - 1) {
+    find_last_record(ring.slots[k]);
+    self.found_positions[bit_index] = ring.slots[k]
   }
 }
 
@@ -152,10 +156,7 @@ inline recover_journal() {
      claim_pool_unless_gap()
   :: else ->
      self.role = READING_LOG;
-     chain = get_log_start(self.record);
-     self.newest_chain = (journal_contains(chain) -> self.head : chain);
-     self.found_lsns = (1 << get_lsn(self.tail)) - 1;
-     find_earlier_parts(self.journal, journal_contains(self.journal.slots[k]));
+     collect_records(self.journal, get_lsn(self.tail));
      if
 #ifndef SKIP_MAILBOX_WRITE_BACK
      :: self.record.mirror_state != IN_SYNC -> update_record()
@@ -180,31 +181,33 @@ inline adopt_record() {
 
 inline read_log_disk() {
   session.has_returned_log = true;
-#ifndef SKIP_EARLIER_LOG_PARTS
-  find_earlier_parts(shelf.log, self.record.earlier_log_starts & (2 << k) - 1);
-#endif
+#ifdef SKIP_EARLIER_LOG_PARTS
   chain = get_log_start(self.record);
-  follow_chain(shelf.log, chain);
-  if
-  :: get_rank(chain) > get_rank(self.newest_chain) -> self.newest_chain = chain
-  :: else
-  fi
+  collect_records(shelf.log, get_lsn(chain))
+#else
+  collect_records(shelf.log, get_lsn(self.tail))
+#endif
 }
 
-// The end of step 4.
+// The end of step 4: adopts the best chain of which every record has been found.
 inline merge_disk_log() {
+  records = self.tail;
+  self.head = self.tail;
+  for (k : 1 .. POSITION_BIT_COUNT - 1) {
+    chain = self.found_positions[k];
+    records = records | (chain & 1 << k);
+    if
+    :: is_prefix(self.tail, chain) && is_prefix(chain, records) &&
+       get_rank(chain) > get_rank(self.head) -> self.head = chain
+    :: else
+    fi
+  }
   if
-  :: self.found_lsns + 1 == 1 << get_lsn(get_log_start(self.record)) ->
-     self.head = self.newest_chain;
-     if
-     :: can_use_fallback && !journal_contains(self.record.committed) ->
-        self.record.committed = self.record.fallback_committed
-     :: else
-     fi
+  :: can_use_fallback && !journal_contains(self.record.committed) ->
+     self.record.committed = get_max(self.record.fallback_committed, get_log_start(self.record))
   :: else
   fi;
-  self.newest_chain = 0;
-  self.found_lsns = 0;
+  clear_found_positions();
   for (k : 1 .. POSITION_BIT_COUNT) {
     chain = self.head & (1 << k) - 1;
     if
