@@ -12,6 +12,10 @@
 namespace pairstore {
 namespace {
 
+// The search for the start of an abandoned branch goes back this far, and then 4 times as far.
+constexpr uint64_t kFirstBranchSearchBytes = 256 * kKiB;
+constexpr uint64_t kBranchSearchFactor = 4;
+
 // Returns true if more bytes could extend the chain.
 bool extend_over_records(JournalRing& ring, uint64_t end_offset) {
   while (true) {
@@ -55,35 +59,67 @@ std::vector<JournalPosition> list_part_starts(const proto::MailboxRecord& record
 }
 
 // Returns the newest position up to which the ring is known to hold the right records.
-JournalPosition find_merge_start(const JournalRing& ring, const proto::MailboxRecord& record) {
-  if (const JournalPosition committed = decode_position(record.committed());
-      ring.contains(committed)) {
-    return committed;
-  }
-  JournalPosition merge_start = ring.get_tail();
-  for (const JournalPosition& start : list_part_starts(record)) {
-    if (ring.contains(start)) merge_start = std::max(merge_start, start);
-  }
-  return merge_start;
+JournalPosition find_verified_position(const JournalRing& ring, const proto::MailboxRecord& record,
+                                       std::vector<JournalPosition> targets) {
+  std::ranges::copy(list_part_starts(record), std::back_inserter(targets));
+  std::erase_if(targets, [&](const JournalPosition& target) { return !ring.contains(target); });
+  targets.push_back(ring.get_tail());
+  return std::ranges::max(targets);
 }
 
-// Extends the ring from start with the best chain in the two journals and the log disks.
-// targets is as for find_best_chain().
-Task<Status> merge_copies(const NodeContext& node, LogDisks& log_disks, JournalCopy& partner_copy,
-                          JournalPosition start, std::vector<JournalPosition> targets) {
-  JournalRing& ring = node.replica.get_ring();
-  JournalCopy local_copy(ring);
-  std::vector<JournalCopy*> copies{&local_copy, &partner_copy};
-  for (LogDisk& disk : log_disks) copies.push_back(&disk.copy);
-
-  MergedChain chain = co_await find_best_chain(node.runtime, copies, start, targets);
-  if (!chain.contains_target.front() && partner_copy.is_reachable()) {
-    partner_copy = open_partner_journal(node, start.offset);
-    chain = co_await find_best_chain(node.runtime, copies, start, targets);
+// Returns the positions from which to search for a chain that contains required, in order. The ring
+// may end in an abandoned branch, whose start is unknown but seldom far back.
+std::vector<JournalPosition> list_merge_starts(const JournalRing& ring, JournalPosition verified,
+                                               JournalPosition required) {
+  std::vector<JournalPosition> starts;
+  const uint64_t end_offset = std::min(ring.get_head().offset, required.offset);
+  for (uint64_t distance = kFirstBranchSearchBytes; verified.offset + distance < end_offset;
+       distance *= kBranchSearchFactor) {
+    if (const auto start = ring.find_position(end_offset - distance)) starts.push_back(*start);
   }
+  starts.push_back(verified);
+  if (is_mutation_enabled("log-branch-search") && verified < required) return {ring.get_head()};
+  return starts;
+}
+
+Task<Status> adopt_merged_chain(const NodeContext& node, const MergedChain& chain) {
+  JournalRing& ring = node.replica.get_ring();
   if (!ring.contains(chain.head)) record_probe("recovery.adopted_disk_log");
   if (chain.extents.size() > 1) record_probe("recovery.merged_copies");
-  co_return co_await adopt_chain(node.runtime, chain, ring);
+  return adopt_chain(node.runtime, chain, ring);
+}
+
+// Extends the ring to required, which is known to be committed, and reads only what the ring lacks.
+// Leaves the ring unchanged if that finds no chain.
+Task<Status> fill_missing_records(const NodeContext& node, std::span<JournalCopy* const> copies,
+                                  JournalPosition required) {
+  JournalRing& ring = node.replica.get_ring();
+  if (ring.contains(required)) co_return Status();
+  const MergedChain chain = co_await follow_chain(node.runtime, copies, ring.get_head(), required);
+  if (chain.head != required) co_return Status();
+  record_probe("recovery.filled_missing_records");
+  co_return co_await adopt_merged_chain(node, chain);
+}
+
+// Extends the ring with the best chain in copies. targets is as for find_best_chain(), and each
+// chain that is complete contains the one at required_index.
+Task<Status> merge_copies(const NodeContext& node, const proto::MailboxRecord& record,
+                          std::span<JournalCopy* const> copies,
+                          std::vector<JournalPosition> targets, size_t required_index) {
+  const JournalRing& ring = node.replica.get_ring();
+  const JournalPosition required = targets[required_index];
+  const Status filled = co_await fill_missing_records(node, copies, required);
+  if (!filled) co_return filled;
+
+  const JournalPosition verified = find_verified_position(ring, record, targets);
+  MergedChain chain;
+  for (const JournalPosition& start : list_merge_starts(ring, verified, required)) {
+    chain = co_await find_best_chain(node.runtime, copies, start, targets);
+    if (!chain.contains_target[required_index]) continue;
+    if (start.offset < required.offset) record_probe("recovery.replaced_abandoned_branch");
+    break;
+  }
+  co_return co_await adopt_merged_chain(node, chain);
 }
 
 }  // namespace
@@ -122,6 +158,22 @@ Task<Status> repair_scanned_journal(const NodeContext& node, const proto::Mailbo
   co_return Status();
 }
 
+std::optional<JournalPosition> find_logged_position(const JournalRing& ring,
+                                                    const proto::MailboxRecord& record) {
+  if (is_mutation_enabled("log-write-back")) return ring.get_head();
+  const Lsn first_lsn = std::max(ring.get_tail().lsn, record.committed().lsn());
+  for (Lsn lsn = ring.get_head().lsn; lsn > first_lsn; --lsn) {
+    const std::optional<JournalRecord> last = ring.read_record(lsn);
+    // An earlier owner's groups can have been overwritten.
+    if (!last || last->header.epoch < record.takeover_epoch()) break;
+    if (const uint64_t durable_offset = last->header.get_durable_offset()) {
+      record_probe("recovery.found_durable_group");
+      return ring.find_position(durable_offset);
+    }
+  }
+  return std::nullopt;
+}
+
 Task<Result<JournalPosition>> merge_journal_copies(const NodeContext& node,
                                                    ShelfReservation& reservation,
                                                    const proto::MailboxRecord& record,
@@ -136,11 +188,15 @@ Task<Result<JournalPosition>> merge_journal_copies(const NodeContext& node,
   if (fallback) targets.push_back(std::max(*fallback, log_start));
   targets.push_back(log_start);
 
-  const JournalPosition start = find_merge_start(ring, record);
-  LogDisks log_disks = co_await open_log_disks(node, reservation, record, start.offset);
-  // The pair link can be slow, so the partner supplies older records only if no other copy does.
-  JournalCopy partner_copy = open_partner_journal(node, committed.offset);
-  const Status merged = co_await merge_copies(node, log_disks, partner_copy, start, targets);
+  const JournalPosition start = find_verified_position(ring, record, targets);
+  LogDisks log_disks = co_await open_log_disks(node, reservation, record);
+  JournalCopy local_copy(ring);
+  JournalCopy partner_copy = open_partner_journal(node);
+  std::vector<JournalCopy*> copies{&local_copy};
+  for (LogDisk& disk : log_disks) copies.push_back(&disk.copy);
+  copies.push_back(&partner_copy);  // The pair link can be slow.
+  const size_t required_index = fallback ? 1 : 0;
+  const Status merged = co_await merge_copies(node, record, copies, targets, required_index);
   if (!merged) co_return forward_error(merged);
   for (const JournalPosition& part_start : list_part_starts(record)) {
     if (part_start > start && ring.contains(part_start)) {

@@ -20,6 +20,11 @@ bool has_acknowledged_records(const NodeContext& node);
 // acknowledged.
 Task<Status> repair_scanned_journal(const NodeContext& node, const proto::MailboxRecord& record);
 
+// Returns the end of the last group that the records of the ring after record.committed() show to
+// have been durable on two log disks.
+std::optional<JournalPosition> find_logged_position(const JournalRing& ring,
+                                                    const proto::MailboxRecord& record);
+
 // Completes the replica's scanned ring, record by record, from the rest of its own memory, the log
 // disks and the partner's journal. Returns a position such that the ring has every committed record
 // if it contains that position: record.committed(), or fallback if no chain reaches it.

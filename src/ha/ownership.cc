@@ -128,7 +128,8 @@ void Ownership::start_serving(ReplySink& reply_sink) {
       node_, mailbox_,
       Replicator::Callbacks{
           .on_progress = [this] { handle_replication_progress(); },
-          .on_mirror_loss = [this] { request_checkpoint(); },
+          .request_checkpoint = [this] { request_checkpoint(); },
+          .on_journal_space = [this] { server_->handle_journal_space(); },
           .get_required_shelf_mask =
               [this] {
                 return store_->get_disk_manager().get_redundancy_status().required_shelf_mask();

@@ -3,20 +3,33 @@
 #include <algorithm>
 
 #include "journal/position_encoding.h"
+#include "protocol/feature_level.h"
 
 namespace pairstore {
 namespace {
 
-// Bounds the record's size. At the limit, a new owner writes the disk log's last part again.
+// Bounds the record's size.
 constexpr int kMaxEarlierDiskLogStartCount = 16;
 
-// Returns the newest position that is known to be committed.
+// Returns the newest position up to which two log disks are known to hold the adopted disk log.
+JournalPosition find_logged_end(const proto::MailboxRecord& adopted, const NewOwner& owner) {
+  const JournalPosition start =
+      std::max(decode_position(adopted.checkpoint()), decode_position(adopted.disk_log_start()));
+  if (get_feature_level(adopted) < kThirdFeatureLevel) return start;
+  // Until an owner has committed a record of its own, committed is the end of what it has adopted.
+  const JournalPosition committed = decode_position(adopted.committed());
+  return std::max({start, committed.epoch >= adopted.takeover_epoch() ? committed : start,
+                   owner.logged.value_or(start)});
+}
+
+// Returns the newest position that needs no further copy to be committed.
 JournalPosition get_disk_log_start(const proto::MailboxRecord& adopted, const NewOwner& owner) {
   const JournalPosition checkpoint = decode_position(adopted.checkpoint());
   if (owner.has_lost_data) return checkpoint;
-  if (!is_in_sync(adopted)) return std::max(checkpoint, decode_position(adopted.disk_log_start()));
+  if (!is_in_sync(adopted)) return find_logged_end(adopted, owner);
   if (owner.can_keep_mirror) return owner.head;
-  return std::max(decode_position(adopted.committed()), owner.committed.value_or(checkpoint));
+  return std::max({decode_position(adopted.committed()), owner.committed.value_or(checkpoint),
+                   adopted.is_disk_log_complete() ? find_logged_end(adopted, owner) : checkpoint});
 }
 
 // Returns the starts of the parts of the adopted disk log that are still needed before log_start.
@@ -41,9 +54,14 @@ void set_disk_log(const proto::MailboxRecord& adopted, const NewOwner& owner,
                   proto::MailboxRecord& record) {
   JournalPosition log_start = get_disk_log_start(adopted, owner);
   std::vector<JournalPosition> earlier_starts = list_earlier_starts(adopted, owner, log_start);
-  if (std::ssize(earlier_starts) > kMaxEarlierDiskLogStartCount && adopted.is_disk_log_complete()) {
-    log_start = earlier_starts.back();
-    earlier_starts.pop_back();
+  if (std::ssize(earlier_starts) > kMaxEarlierDiskLogStartCount) {
+    // Below feature level 3, a part must be on the same two disks, so the last is written again.
+    if (get_feature_level(adopted) >= kThirdFeatureLevel) {
+      earlier_starts.resize(kMaxEarlierDiskLogStartCount);
+    } else if (adopted.is_disk_log_complete()) {
+      log_start = earlier_starts.back();
+      earlier_starts.pop_back();
+    }
   }
   *record.mutable_disk_log_start() = encode_position(log_start);
   record.clear_earlier_disk_log_starts();

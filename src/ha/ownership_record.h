@@ -17,6 +17,8 @@ struct NewOwner {
   JournalPosition head;  // The end of the recovered journal.
   // Set if this process has mirrored or owned the pool: a position that it knows to be committed.
   std::optional<JournalPosition> committed;
+  // A position in the journal up to which the former owner's disk log is known to be durable.
+  std::optional<JournalPosition> logged;
   // The former owner has handed the pool over, and its journal is identical.
   bool can_keep_mirror = false;
   bool is_sync_enabled = false;  // The setting journal.sync.

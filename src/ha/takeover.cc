@@ -203,6 +203,7 @@ NewOwner describe_new_owner(const NodeContext& node, Epoch epoch,
                  .has_lost_data = has_lost_data,
                  .is_giveback_manual = partner != nullptr && partner->is_giveback_manual()};
   if (replica.is_indexed) owner.committed = replica.committed;
+  owner.logged = find_logged_position(replica.get_ring(), adopted);
   // A pool gets its key before its first record.
   if (owner.head.lsn == 0 && adopted.wrapped_pool_key().empty() && !node.master_key.empty()) {
     owner.wrapped_pool_key = generate_wrapped_pool_key(node.runtime, node.master_key);

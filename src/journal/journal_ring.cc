@@ -16,6 +16,22 @@ bool has_sectors(const RecordHeader& header) {
 
 }  // namespace
 
+uint64_t JournalRing::get_usable_bytes() const {
+  if (!max_backlog_bytes_) return get_capacity();
+  return std::min(get_capacity(),
+                  std::max(backlog_offset_, tail_.offset) - tail_.offset + *max_backlog_bytes_);
+}
+
+uint64_t JournalRing::get_free_bytes() const {
+  const uint64_t end_offset = std::min(get_offset_limit(), tail_.offset + get_usable_bytes());
+  return std::max(end_offset, head_.offset) - head_.offset;
+}
+
+void JournalRing::set_backlog_limit(uint64_t offset, std::optional<uint64_t> max_bytes) {
+  backlog_offset_ = offset;
+  max_backlog_bytes_ = max_bytes;
+}
+
 void JournalRing::reset(const JournalPosition& position) {
   head_ = tail_ = position;
   live_records_.clear();
@@ -46,6 +62,17 @@ bool JournalRing::contains(const JournalPosition& position) const {
   return live.end_offset == position.offset && live.crc == position.crc;
 }
 
+std::optional<JournalPosition> JournalRing::find_position(uint64_t max_offset) const {
+  if (max_offset < tail_.offset) return std::nullopt;
+  const auto next =
+      std::ranges::upper_bound(live_records_, max_offset, {}, &LiveRecord::end_offset);
+  if (next == live_records_.begin()) return tail_;
+  const std::optional<JournalRecord> record =
+      read_record(tail_.lsn + static_cast<Lsn>(next - live_records_.begin()));
+  if (!record) return std::nullopt;
+  return record->end;
+}
+
 uint64_t JournalRing::get_append_size(uint64_t payload_size) const {
   const uint64_t record_size = get_record_size(payload_size);
   const uint64_t rest_of_lap = get_rest_of_lap(head_.offset).size();
@@ -56,7 +83,7 @@ JournalRecord JournalRing::append_record(RecordHeader header,
                                          absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
   const uint64_t payload_size = header.get_payload_size();
   const uint64_t append_size = get_append_size(payload_size);
-  PAIRSTORE_CHECK(append_size <= get_free_bytes());
+  PAIRSTORE_CHECK(head_.offset + append_size <= get_offset_limit());
   if (const uint64_t padding_size = append_size - get_record_size(payload_size)) {
     record_probe("journal.wrap_padding");
     append_padding(header.epoch, padding_size, /*durable_offset=*/0);
@@ -159,7 +186,7 @@ void JournalRing::restore_bytes(uint64_t offset, ByteSpan bytes) {
 bool JournalRing::can_follow_head(const RecordHeader& header) const {
   const uint64_t record_size = get_record_size(header.get_payload_size());
   return is_successor(header, head_) && record_size <= get_rest_of_lap(head_.offset).size() &&
-         record_size <= get_free_bytes();
+         head_.offset + record_size <= get_offset_limit();
 }
 
 uint32_t JournalRing::compute_and_store_crcs(const JournalRecord& record, uint32_t prefix_crc) {

@@ -34,11 +34,17 @@ class JournalRing {
   [[nodiscard]] const JournalPosition& get_head() const { return head_; }
   [[nodiscard]] const JournalPosition& get_tail() const { return tail_; }
   [[nodiscard]] uint64_t get_used_bytes() const { return head_.offset - tail_.offset; }
-  [[nodiscard]] bool is_half_full() const { return get_used_bytes() >= get_capacity() / 2; }
-  [[nodiscard]] uint64_t get_free_bytes() const { return get_offset_limit() - head_.offset; }
+  [[nodiscard]] bool is_half_full() const { return get_used_bytes() >= get_usable_bytes() / 2; }
+  // Returns the used bytes at which hosts must wait for a checkpoint.
+  [[nodiscard]] uint64_t get_usable_bytes() const;
+  // Returns what remains of the usable bytes. Only the offset limit is enforced.
+  [[nodiscard]] uint64_t get_free_bytes() const;
   [[nodiscard]] uint64_t get_offset_limit() const {
     return align_down(tail_.offset, kBlockSize) + get_capacity();
   }
+
+  // Lowers get_usable_bytes() so that at most max_bytes are live after offset, or restores it.
+  void set_backlog_limit(uint64_t offset, std::optional<uint64_t> max_bytes);
 
   // Empties the ring at position, without changing its memory.
   void reset(const JournalPosition& position);
@@ -50,10 +56,12 @@ class JournalRing {
   void erase_next_header();
   // True if position is the tail or the end of a live record.
   [[nodiscard]] bool contains(const JournalPosition& position) const;
+  // Returns the last such position up to max_offset. Nullopt if there is none, or it is damaged.
+  [[nodiscard]] std::optional<JournalPosition> find_position(uint64_t max_offset) const;
 
   // Returns the free bytes that appending a record needs, including padding at the ring's end.
   [[nodiscard]] uint64_t get_append_size(uint64_t payload_size) const;
-  // Sets the header's LSN and CRCs. Requires get_append_size() <= get_free_bytes().
+  // Sets the header's LSN and CRCs. Requires that get_append_size() fits the offset limit.
   JournalRecord append_record(RecordHeader header,
                               absl::FunctionRef<void(MutableByteSpan)> fill_payload);
   JournalRecord append_record(const RecordHeader& header, ByteSpan payload = {});
@@ -107,6 +115,8 @@ class JournalRing {
   MutableByteSpan memory_;
   JournalPosition head_;
   JournalPosition tail_;
+  uint64_t backlog_offset_ = 0;
+  std::optional<uint64_t> max_backlog_bytes_;
   std::deque<LiveRecord> live_records_;  // The first has LSN tail_.lsn + 1.
   // By offset % capacity / kSectorSize. Live sectors do not overlap, so no two share an element.
   UninitializedBytes sector_crcs_;

@@ -16,7 +16,7 @@ class CheckpointPriority {
   // Reaches 1 when the journal is half full, where writes start to be delayed.
   static double get_fill_priority(const JournalRing& ring) {
     return std::min(1.0, 2.0 * static_cast<double>(ring.get_used_bytes()) /
-                             static_cast<double>(ring.get_capacity()));
+                             static_cast<double>(ring.get_usable_bytes()));
   }
 
   void record_request(const HostRequest& request) {

@@ -16,6 +16,7 @@ OWNER, PARTNER = CONTROLLERS
 OWNER_WATCHDOG = WATCHDOGS[0]
 HOST, OTHER_HOST, OPERATOR = "host", "other-host", "operator"
 MACHINES = (*CONTROLLERS, *SHELVES, HOST, OTHER_HOST, OPERATOR)
+SHELF_METRICS_ADDRESS = "127.0.0.1:9000"  # In each shelf's own namespace.
 # Values of a test parameter that says whether the pair has journal.sync.
 SYNC_VARIANTS = [pytest.param(True, id="sync"),
                  pytest.param(False, id="no-sync", marks=pytest.mark.without_journal_sync)]
@@ -37,7 +38,7 @@ def format_cluster_file(network: Network, settings: list[str], is_preallocated: 
                   "[[pairs.pools]]", f'name = "{name}-pool0"', f'home_owner = "{name}"',
                   f'capacity = "{capacity}"']
     for name in SHELVES:
-        lines += format_node("shelves", name)
+        lines += [*format_node("shelves", name), f'metrics_address = "{SHELF_METRICS_ADDRESS}"']
     return "\n".join(lines)
 
 

@@ -32,6 +32,13 @@ void DiskLogWriter::start(uint64_t start_offset) {
   group_end_offsets_.clear();
 }
 
+std::optional<size_t> DiskLogWriter::find_current_shelf() const {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (is_writable(index) && shelf_logs_[index].durable_offset >= durable_offset_) return index;
+  }
+  return std::nullopt;
+}
+
 void DiskLogWriter::write_group() {
   if (!is_running_ || ring_.get_head().offset == std::max(start_offset_, end_offset_) ||
       group_end_offsets_.size() >= kMaxOutstandingGroupCount) {
@@ -99,6 +106,18 @@ bool DiskLogWriter::is_spare_needed() const {
   return hedge_end_time_.has_value();
 }
 
+// Recovery takes each record from one disk, and durable_offset_ can be inside a record. Below
+// feature level 3, a controller may recover the pool that needs each part of the log on one disk.
+uint64_t DiskLogWriter::get_first_write_offset() const {
+  uint64_t offset = feature_level_ >= kThirdFeatureLevel ? durable_group_offset_ : start_offset_;
+  if (is_mutation_enabled("log-group-resend")) {
+    for (const ShelfLog& log : shelf_logs_) {
+      if (log.durable_offset > offset) offset = log.durable_offset - kBlockSize;
+    }
+  }
+  return align_down(std::max(offset, ring_.get_tail().offset), kBlockSize);
+}
+
 // Slowness of all shelves at once is no reason to add the spare's writes to their load.
 void DiskLogWriter::check_for_lagging_shelf() {
   const auto [slowest, fastest] =
@@ -131,15 +150,18 @@ void DiskLogWriter::send_writes(size_t shelf_index, OffsetRange& verified_range)
   if (!is_running_ || !is_writable(shelf_index)) return;
   if (shelf_index == spare_shelf_index_ && !is_spare_needed()) return;
   ShelfLog& log = shelf_logs_[shelf_index];
-  const uint64_t first_offset =
-      align_down(std::max(start_offset_, ring_.get_tail().offset), kBlockSize);
-  if (log.durable_offset < first_offset) {
-    // A pending write of an earlier lap could land on top of a newer one.
-    if (log.pending_count > 0) return;
-    log.durable_offset = first_offset;
+  // A pending write of an earlier lap could land on top of a newer one.
+  if (!log.writes.empty() &&
+      log.writes.front().begin_offset < align_down(ring_.get_tail().offset, kBlockSize)) {
+    return;
   }
-
-  uint64_t offset = log.writes.empty() ? log.durable_offset : log.writes.back().end_offset;
+  const uint64_t sent_offset =
+      log.writes.empty() ? log.durable_offset : log.writes.back().end_offset;
+  uint64_t offset = std::max(sent_offset, get_first_write_offset());
+  if (offset < end_offset_ &&
+      offset > std::max({sent_offset, start_offset_, ring_.get_tail().offset})) {
+    record_probe("disk_log.skipped_durable_groups");
+  }
   while (offset < end_offset_ && log.writes.size() < kMaxWritesPerShelf) {
     const std::array payload{
         ring_.get_contiguous_bytes(offset, std::min(end_offset_, offset + kMaxDiskTransferSize))};
@@ -152,8 +174,10 @@ void DiskLogWriter::send_writes(size_t shelf_index, OffsetRange& verified_range)
     const ShelfRequest request{.offset = offset % ring_.get_capacity(),
                                .disk_index = kLogDiskIndex,
                                .opcode = ShelfOpcode::kWriteDurable};
+    log.writes.push_back({.begin_offset = offset,
+                          .end_offset = offset + payload[0].size(),
+                          .start_time = clock_.get_time()});
     offset += payload[0].size();
-    log.writes.push_back({.end_offset = offset, .start_time = clock_.get_time()});
     ++log.pending_count;
     reservation_.send_request(shelf_index, request, payload,
                               [this, shelf_index, offset](const Result<ByteSpan>& reply) {

@@ -13,8 +13,9 @@ namespace pairstore {
 inline constexpr size_t kMaxOutstandingGroupCount = 2;
 
 // Copies the journal ring to the log disks, at the same offsets, with durable writes. Each shelf
-// advances at its own speed, so a slow one needs no queue: it catches up from the ring. While two
-// shelves keep pace with each other, the third is a spare and is not written.
+// advances at its own speed, so a slow one needs no queue. While two shelves keep pace with each
+// other, the third is a spare and is not written. A shelf that is behind skips the durable groups,
+// so each record is on two log disks, but no disk need have all records.
 class DiskLogWriter {
  public:
   // on_progress is called when get_durable_offset() has advanced.
@@ -32,6 +33,9 @@ class DiskLogWriter {
   // Two shelves hold every live record between start_offset and this offset.
   [[nodiscard]] uint64_t get_durable_offset() const { return durable_offset_; }
 
+  // Returns a shelf that holds the last durable group.
+  [[nodiscard]] std::optional<size_t> find_current_shelf() const;
+
   // Pads the journal to a block boundary and writes it as one group. Does nothing while too many
   // groups are outstanding, so that groups grow with the load and an idle log never waits.
   void write_group();
@@ -46,6 +50,7 @@ class DiskLogWriter {
 
  private:
   struct Write {
+    uint64_t begin_offset;
     uint64_t end_offset;
     TimePoint start_time;
     bool is_complete = false;
@@ -57,6 +62,7 @@ class DiskLogWriter {
   };
 
   struct ShelfLog {
+    // The disk holds what lies between durable_group_offset_ and this offset.
     uint64_t durable_offset = 0;
     std::deque<Write> writes;  // After durable_offset, in order.
     size_t pending_count = 0;
@@ -66,6 +72,8 @@ class DiskLogWriter {
   [[nodiscard]] bool has_log_disk(size_t shelf_index) const;
   [[nodiscard]] bool is_writable(size_t shelf_index) const;
   [[nodiscard]] bool is_spare_needed() const;
+  // Returns the offset before which no shelf needs to be written.
+  [[nodiscard]] uint64_t get_first_write_offset() const;
   void check_for_lagging_shelf();
   void send_writes_to_all();
   // Skips the verification of verified_range, and extends it by what it verifies.

@@ -61,6 +61,12 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
     disk_log_.start(node_.replica.committed.offset);
     inherited_records_task_ = log_inherited_records();
   }
+  if (node_.get_settings().journal.sync) {
+    backlog_limiter_.emplace(
+        node_, mailbox_.get_reservation(), disk_log_,
+        BacklogLimiter::Callbacks{.request_checkpoint = [this] { callbacks_.request_checkpoint(); },
+                                  .on_journal_space = [this] { callbacks_.on_journal_space(); }});
+  }
   flush_timer_->start(Duration::zero());
   absent_log_disks_task_ = record_absent_log_disks();
   task_ = run_mirror_states();
@@ -273,7 +279,7 @@ Task<> Replicator::mark_mirror_stale() {
   is_mirror_required_ = false;
   mirror_.reset();
   advance_commit();
-  callbacks_.on_mirror_loss();
+  callbacks_.request_checkpoint();
 }
 
 void Replicator::connect_mirror(bool is_continuation) {
@@ -291,6 +297,8 @@ void Replicator::connect_mirror(bool is_continuation) {
 }
 
 void Replicator::handle_mirror_change() {
+  if (backlog_limiter_ && mirror_)
+    backlog_limiter_->record_mirrored_offset(mirror_->get_acknowledged_offset());
   if (!is_in_sync() || is_checkpoint_waiting_) condition_.notify_all();
   advance_commit();
 }

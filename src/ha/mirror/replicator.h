@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ha/mailbox/mailbox.h"
+#include "ha/mirror/backlog_limiter.h"
 #include "ha/mirror/disk_log_writer.h"
 #include "ha/mirror/mirror_sender.h"
 #include "ha/node_context.h"
@@ -14,7 +15,8 @@ class Replicator final : public Replication {
   struct Callbacks {
     // The committed position or the confirmed check ID may have advanced.
     Callback<> on_progress;
-    Callback<> on_mirror_loss;
+    Callback<> request_checkpoint;
+    Callback<> on_journal_space;
     // Returns the current value for MailboxRecord.required_shelf_mask.
     std::move_only_function<uint32_t()> get_required_shelf_mask;
   };
@@ -66,6 +68,7 @@ class Replicator final : public Replication {
   FeatureLevel feature_level_;
   JournalPosition inherited_position_;  // Earlier owners have acknowledged no later record.
   DiskLogWriter disk_log_;
+  std::optional<BacklogLimiter> backlog_limiter_;  // With journal.sync.
   std::unique_ptr<MirrorSender> mirror_;
   std::string last_mirror_failure_;
   bool is_in_sync_durable_ = false;

@@ -25,6 +25,38 @@ uint64_t find_load_offset(std::span<JournalCopy* const> copies, const JournalPos
   return end_offset;
 }
 
+// Considers only the bytes that are loaded.
+std::optional<Successor> find_successor(std::span<JournalCopy* const> copies,
+                                        const JournalPosition& head) {
+  for (const JournalCopy* copy : copies) {
+    const std::optional<RecordHeader> header = copy->find_header(head.offset);
+    if (header && is_successor(*header, head) &&
+        copy->compute_crc(*header, head.offset) == header->crc) {
+      return Successor{.copy = copy, .end = get_record_end(*header, head.offset)};
+    }
+  }
+  return std::nullopt;
+}
+
+// Loads one copy after the other until one has a successor of head. That copy moves to the front,
+// unless it is the last.
+Task<std::optional<Successor>> load_successor(std::span<JournalCopy*> copies, JournalPosition head,
+                                              uint64_t read_ahead_end_offset) {
+  for (size_t index = 0; index < copies.size(); ++index) {
+    const std::span copy = copies.subspan(index, 1);
+    // The first load can be needed to find the record's size.
+    for (uint64_t end_offset = find_load_offset(copy, head);
+         copy[0]->needs_load(head.offset, end_offset); end_offset = find_load_offset(copy, head)) {
+      co_await copy[0]->load_bytes(head.offset, end_offset, read_ahead_end_offset);
+    }
+    const std::optional<Successor> successor = find_successor(copy, head);
+    if (!successor) continue;
+    if (index + 1 < copies.size()) std::swap(copies.front(), copies[index]);
+    co_return successor;
+  }
+  co_return std::nullopt;
+}
+
 // Returns each distinct intact successor of the chain's head.
 std::vector<Successor> list_successors(std::span<JournalCopy* const> copies,
                                        const MergedChain& chain) {
@@ -67,15 +99,17 @@ void append_successor(MergedChain& chain, const Successor& successor,
 Task<MergedChain> find_best_chain(Clock& clock, std::span<JournalCopy* const> copies,
                                   JournalPosition start, std::span<const JournalPosition> targets) {
   MergedChain best{.start = start, .head = start};
-  for (const JournalPosition& target : targets) best.contains_target.push_back(target <= start);
+  for (const JournalPosition& target : targets)
+    best.contains_target.push_back(target.offset <= start.offset);
   std::vector<MergedChain> open_chains(1, best);
   uint64_t unyielded_bytes = 0;
   while (!open_chains.empty()) {
     MergedChain chain = std::move(open_chains.back());
     open_chains.pop_back();
     const uint64_t end_offset = find_load_offset(copies, chain.head);
-    if (std::ranges::any_of(copies, [&](auto* copy) { return copy->needs_load(end_offset); })) {
-      co_await load_copies(copies, end_offset);
+    if (std::ranges::any_of(
+            copies, [&](auto* copy) { return copy->needs_load(chain.head.offset, end_offset); })) {
+      co_await load_copies(copies, chain.head.offset, end_offset);
       open_chains.push_back(std::move(chain));  // A header that has arrived can need more bytes.
       continue;
     }
@@ -98,6 +132,24 @@ Task<MergedChain> find_best_chain(Clock& clock, std::span<JournalCopy* const> co
     }
   }
   co_return best;
+}
+
+Task<MergedChain> follow_chain(Clock& clock, std::span<JournalCopy* const> copies,
+                               JournalPosition start, JournalPosition target) {
+  std::vector<JournalCopy*> load_order(copies.begin(), copies.end());
+  MergedChain chain{.start = start, .head = start};
+  uint64_t yield_offset = start.offset + kScanBytesPerYield;
+  while (chain.head.offset < target.offset) {
+    std::optional<Successor> successor = find_successor(copies, chain.head);
+    if (!successor) successor = co_await load_successor(load_order, chain.head, target.offset);
+    if (!successor) break;
+    append_successor(chain, *successor, {});
+    if (chain.head.offset >= yield_offset) {
+      yield_offset = chain.head.offset + kScanBytesPerYield;
+      co_await yield_to_event_loop(clock);
+    }
+  }
+  co_return chain;
 }
 
 Task<Status> adopt_chain(Clock& clock, const MergedChain& chain, JournalRing& ring) {

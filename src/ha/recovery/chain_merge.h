@@ -25,9 +25,15 @@ struct MergedChain {
 // The intact records of all copies form a tree from start, which branches where an epoch has
 // replaced records. Returns its best chain: one that contains an earlier element of targets is
 // better, and otherwise the newer one. Each record comes from the first copy that has it intact.
-// Requires that a target before start is in start's chain.
+// Requires that a target at or before start.offset is in start's chain.
 Task<MergedChain> find_best_chain(Clock& clock, std::span<JournalCopy* const> copies,
                                   JournalPosition start, std::span<const JournalPosition> targets);
+
+// Follows one chain from start to the offset of target, and loads a remote copy only where the
+// bytes in memory lack the next record. The last of copies is loaded only if no other has that
+// record. The chain's head is not target if a record is missing, or if it took an abandoned branch.
+Task<MergedChain> follow_chain(Clock& clock, std::span<JournalCopy* const> copies,
+                               JournalPosition start, JournalPosition target);
 
 // Replaces the records of ring after chain.start. Fails if the ring's memory has changed since the
 // merge read it.

@@ -12,7 +12,19 @@ namespace {
 
 constexpr uint64_t kFirstReadSize = 64 * kKiB;
 constexpr uint64_t kMaxReadSize = std::min<uint64_t>(kMaxDiskTransferSize, kMaxJournalReadSize);
+constexpr size_t kMaxConcurrentLogReadCount = 4;
 constexpr Duration kVotePollInterval = std::chrono::milliseconds(1);
+
+Task<Status> read_partner_blocks(const NodeContext& node, uint64_t offset,
+                                 MutableByteSpan destination) {
+  const Result<Bytes> bytes = co_await read_partner_journal(
+      node.runtime, node.get_settings(), node.partner, offset, destination.size());
+  if (!bytes) co_return forward_error(bytes);
+  copy_into(destination, *bytes);
+  co_return Status();
+}
+
+}  // namespace
 
 Task<Status> read_log_disk(ShelfReservation& reservation, size_t shelf_index, uint64_t disk_id,
                            uint64_t capacity, uint64_t offset, MutableByteSpan destination) {
@@ -36,44 +48,61 @@ Task<Status> read_log_disk(ShelfReservation& reservation, size_t shelf_index, ui
   co_return Status();
 }
 
-Task<Status> read_partner_blocks(const NodeContext& node, uint64_t offset,
-                                 MutableByteSpan destination) {
-  const Result<Bytes> bytes = co_await read_partner_journal(
-      node.runtime, node.get_settings(), node.partner, offset, destination.size());
-  if (!bytes) co_return forward_error(bytes);
-  copy_into(destination, *bytes);
-  co_return Status();
-}
-
-}  // namespace
-
 JournalCopy::JournalCopy(const JournalRing& ring)
-    : ring_(&ring),
-      begin_offset_(ring.get_tail().offset),
-      loaded_end_offset_(ring.get_offset_limit()) {}
+    : ring_(&ring), loaded_ranges_{{ring.get_tail().offset, ring.get_offset_limit()}} {}
 
-JournalCopy::JournalCopy(const JournalRing& ring, uint64_t begin_offset, Reader reader)
+JournalCopy::JournalCopy(const JournalRing& ring, Reader reader, size_t max_concurrent_read_count)
     : ring_(&ring),
       buffer_(std::make_unique<UninitializedBytes>(ring.get_capacity())),
       reader_(std::move(reader)),
-      begin_offset_(align_down(begin_offset, kBlockSize)),
-      loaded_end_offset_(begin_offset_) {}
+      max_read_ahead_bytes_(max_concurrent_read_count * kMaxReadSize) {}
 
-bool JournalCopy::needs_load(uint64_t end_offset) const {
-  return reader_ && loaded_end_offset_ < std::min(end_offset, ring_->get_offset_limit());
+bool JournalCopy::needs_load(uint64_t begin_offset, uint64_t end_offset) const {
+  return reader_ &&
+         find_unloaded_offset(begin_offset) < std::min(end_offset, ring_->get_offset_limit());
 }
 
-Task<> JournalCopy::load_bytes(uint64_t end_offset) {
-  while (needs_load(end_offset)) {
-    const uint64_t offset = loaded_end_offset_;
-    const uint64_t max_size = offset == begin_offset_ ? kFirstReadSize : kMaxReadSize;
-    const uint64_t size =
-        ring_->get_contiguous_bytes(offset, std::min(offset + max_size, ring_->get_offset_limit()))
-            .size();
-    co_await read_blocks(offset,
-                         buffer_->get_bytes().subspan(offset % ring_->get_capacity(), size));
-    if (reader_) loaded_end_offset_ += size;
+Task<> JournalCopy::load_bytes(uint64_t begin_offset, uint64_t end_offset,
+                               uint64_t read_ahead_end_offset) {
+  const uint64_t max_offset = align_up(
+      std::min(std::max(end_offset, read_ahead_end_offset), ring_->get_offset_limit()), kBlockSize);
+  while (needs_load(begin_offset, end_offset)) {
+    const uint64_t load_offset = align_down(find_unloaded_offset(begin_offset), kBlockSize);
+    read_ahead_bytes_ = load_offset == last_load_end_offset_
+                            ? std::min(2 * read_ahead_bytes_, max_read_ahead_bytes_)
+                            : kFirstReadSize;
+    const auto next_range = loaded_ranges_.upper_bound(load_offset);
+    const uint64_t load_end_offset = std::min(
+        load_offset + read_ahead_bytes_,
+        next_range == loaded_ranges_.end() ? max_offset : std::min(max_offset, next_range->first));
+    const size_t load_size = ring_->get_contiguous_bytes(load_offset, load_end_offset).size();
+    const MutableByteSpan destination =
+        buffer_->get_bytes().subspan(load_offset % ring_->get_capacity(), load_size);
+    std::vector<Task<>> reads;
+    for (size_t start = 0; start < load_size; start += kMaxReadSize) {
+      reads.push_back(
+          read_blocks(load_offset + start,
+                      destination.subspan(start, std::min(kMaxReadSize, load_size - start))));
+    }
+    for (const Task<>& read : reads) co_await read;
+    if (reader_) add_loaded_range(load_offset, load_offset + load_size);
+    last_load_end_offset_ = load_offset + load_size;
   }
+}
+
+uint64_t JournalCopy::find_unloaded_offset(uint64_t begin_offset) const {
+  const auto next_range = loaded_ranges_.upper_bound(begin_offset);
+  if (next_range == loaded_ranges_.begin()) return begin_offset;
+  return std::max(begin_offset, std::prev(next_range)->second);
+}
+
+void JournalCopy::add_loaded_range(uint64_t begin_offset, uint64_t end_offset) {
+  if (const auto next_range = loaded_ranges_.extract(end_offset)) end_offset = next_range.mapped();
+  const auto next_range = loaded_ranges_.upper_bound(begin_offset);
+  if (next_range != loaded_ranges_.begin() && std::prev(next_range)->second == begin_offset) {
+    begin_offset = std::prev(next_range)->first;
+  }
+  loaded_ranges_[begin_offset] = end_offset;
 }
 
 // One bad sector fails a whole read, so a failed read is repeated block by block.
@@ -96,7 +125,7 @@ Task<> JournalCopy::read_blocks(uint64_t offset, MutableByteSpan destination) {
 
 std::optional<ByteSpan> JournalCopy::find_bytes(uint64_t offset, uint64_t size) const {
   const ByteSpan ring_bytes = ring_->get_contiguous_bytes(offset, offset + size);
-  if (offset < begin_offset_ || offset + size > loaded_end_offset_ || ring_bytes.size() != size ||
+  if (offset + size > find_unloaded_offset(offset) || ring_bytes.size() != size ||
       has_unreadable_block(offset, offset + size)) {
     return std::nullopt;
   }
@@ -123,16 +152,17 @@ bool JournalCopy::has_unreadable_block(uint64_t begin_offset, uint64_t end_offse
   return block != unreadable_block_offsets_.end() && *block < end_offset;
 }
 
-Task<> load_copies(std::span<JournalCopy* const> copies, uint64_t end_offset) {
+Task<> load_copies(std::span<JournalCopy* const> copies, uint64_t begin_offset,
+                   uint64_t end_offset) {
   std::vector<Task<>> loads;
   for (JournalCopy* copy : copies) {
-    if (copy->needs_load(end_offset)) loads.push_back(copy->load_bytes(end_offset));
+    loads.push_back(copy->load_bytes(begin_offset, end_offset));
   }
   for (const Task<>& load : loads) co_await load;
 }
 
 Task<LogDisks> open_log_disks(const NodeContext& node, ShelfReservation& reservation,
-                              const proto::MailboxRecord& record, uint64_t begin_offset) {
+                              const proto::MailboxRecord& record) {
   // The third shelf answers a moment after the majority.
   const TimePoint deadline =
       node.runtime.get_time() + node.get_settings().detection.heartbeat_interval;
@@ -151,20 +181,21 @@ Task<LogDisks> open_log_disks(const NodeContext& node, ShelfReservation& reserva
                                ring.get_capacity());
     }
     disks.push_back(
-        {.copy = JournalCopy(ring, begin_offset, std::move(reader)),
+        {.copy = JournalCopy(ring, std::move(reader), kMaxConcurrentLogReadCount),
          .is_valid = reservation.is_voting(index) && is_log_disk_valid(record, index, disk_id)});
   }
   co_return disks;
 }
 
-JournalCopy open_partner_journal(const NodeContext& node, uint64_t begin_offset) {
+JournalCopy open_partner_journal(const NodeContext& node) {
   // A controller that has accepted the mailbox has checked that its journal belongs to this pool.
   const std::optional<proto::PeerStatus>& partner = node.partner.get_status();
   JournalCopy::Reader reader;
   if (partner && (partner->has_mailbox() || partner->role() != proto::PeerStatus::ROLE_STANDBY)) {
     reader = std::bind_front(read_partner_blocks, std::cref(node));
   }
-  return {node.replica.get_ring(), begin_offset, std::move(reader)};
+  // The partner serves one read at a time.
+  return {node.replica.get_ring(), std::move(reader), /*max_concurrent_read_count=*/1};
 }
 
 }  // namespace pairstore

@@ -1,6 +1,7 @@
 // The copies of a pool's journal that a recovery reads.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "base/task.h"
@@ -9,8 +10,8 @@
 
 namespace pairstore {
 
-// Unverified bytes of one copy of the ring, by journal offset. A remote copy is loaded in order and
-// stays in memory.
+// Unverified bytes of one copy of the ring, by journal offset. A remote copy is loaded on demand,
+// and what is loaded stays in memory.
 class JournalCopy {
  public:
   // Reads whole blocks that do not wrap. kIoError means that some of them are unreadable, and any
@@ -19,14 +20,16 @@ class JournalCopy {
 
   // The memory of ring itself, which needs no loading.
   explicit JournalCopy(const JournalRing& ring);
-  // A remote copy of ring, from begin_offset on. It is unreachable if reader is empty.
-  JournalCopy(const JournalRing& ring, uint64_t begin_offset, Reader reader);
+  // A remote copy of ring. It is unreachable if reader is empty.
+  JournalCopy(const JournalRing& ring, Reader reader, size_t max_concurrent_read_count);
 
   [[nodiscard]] bool is_local() const { return !buffer_; }
   [[nodiscard]] bool is_reachable() const { return is_local() || reader_; }
-  [[nodiscard]] bool needs_load(uint64_t end_offset) const;
-  // Reads at least up to end_offset or the ring's offset limit, unless the copy is unreachable.
-  Task<> load_bytes(uint64_t end_offset);
+  [[nodiscard]] bool needs_load(uint64_t begin_offset, uint64_t end_offset) const;
+  // Reads the range up to the ring's offset limit, unless the copy is unreachable. Consecutive
+  // loads read increasingly far ahead, but not beyond read_ahead_end_offset.
+  Task<> load_bytes(uint64_t begin_offset, uint64_t end_offset,
+                    uint64_t read_ahead_end_offset = UINT64_MAX);
 
   // Returns nullopt unless the range is loaded and readable, and does not wrap.
   [[nodiscard]] std::optional<ByteSpan> find_bytes(uint64_t offset, uint64_t size) const;
@@ -37,18 +40,28 @@ class JournalCopy {
   [[nodiscard]] bool has_unreadable_block(uint64_t begin_offset, uint64_t end_offset) const;
 
  private:
+  // Returns the first offset from begin_offset on that is not loaded.
+  [[nodiscard]] uint64_t find_unloaded_offset(uint64_t begin_offset) const;
+  void add_loaded_range(uint64_t begin_offset, uint64_t end_offset);
   Task<> read_blocks(uint64_t offset, MutableByteSpan destination);
 
   const JournalRing* ring_;
   std::unique_ptr<UninitializedBytes> buffer_;
   Reader reader_;
-  uint64_t begin_offset_;
-  uint64_t loaded_end_offset_;
+  uint64_t max_read_ahead_bytes_ = 0;
+  uint64_t read_ahead_bytes_ = 0;
+  std::optional<uint64_t> last_load_end_offset_;
+  std::map<uint64_t, uint64_t> loaded_ranges_;  // End by begin offset. No two are adjacent.
   std::set<uint64_t> unreadable_block_offsets_;
 };
 
+// Reads whole blocks of a log disk at a journal offset. They do not wrap.
+Task<Status> read_log_disk(ShelfReservation& reservation, size_t shelf_index, uint64_t disk_id,
+                           uint64_t capacity, uint64_t offset, MutableByteSpan destination);
+
 // Loads the copies concurrently.
-Task<> load_copies(std::span<JournalCopy* const> copies, uint64_t end_offset);
+Task<> load_copies(std::span<JournalCopy* const> copies, uint64_t begin_offset,
+                   uint64_t end_offset);
 
 struct LogDisk {
   JournalCopy copy;
@@ -58,7 +71,7 @@ struct LogDisk {
 using LogDisks = std::vector<LogDisk>;  // By shelf index.
 
 Task<LogDisks> open_log_disks(const NodeContext& node, ShelfReservation& reservation,
-                              const proto::MailboxRecord& record, uint64_t begin_offset);
-JournalCopy open_partner_journal(const NodeContext& node, uint64_t begin_offset);
+                              const proto::MailboxRecord& record);
+JournalCopy open_partner_journal(const NodeContext& node);
 
 }  // namespace pairstore

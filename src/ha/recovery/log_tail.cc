@@ -85,8 +85,8 @@ Task<LogTail> scan_log_tail(JournalCopy& copy, const TailBounds& bounds) {
        offset < std::min(end_offset, bounds.offset_limit) &&
        tail.group_end_offsets.size() <= kMaxOutstandingGroupCount;
        offset += kRecordAlignment) {
-    if (copy.needs_load(offset + sizeof(RecordHeader))) {
-      co_await copy.load_bytes(offset + sizeof(RecordHeader));
+    if (copy.needs_load(offset, offset + sizeof(RecordHeader))) {
+      co_await copy.load_bytes(offset, offset + sizeof(RecordHeader), end_offset);
     }
     const std::optional<RecordHeader> header = copy.find_header(offset);
     if (!header || !is_later_record(*header, offset, bounds)) continue;

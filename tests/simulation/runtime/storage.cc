@@ -124,6 +124,7 @@ class Storage::OpenFile final : public DiskFile {
 
   Status execute_read(Operation& operation) {
     operation.data = file_->read_bytes(operation.offset, operation.length);
+    storage_.read_bytes_[path_] += operation.length;
     const DiskConditions& conditions = storage_.conditions_;
     const bool is_unreadable =
         operation.offset < conditions.unreadable_end_offset &&

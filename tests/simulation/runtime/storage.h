@@ -50,6 +50,9 @@ class Storage {
   void tag_next_write(uint64_t tag) { next_write_tag_ = tag; }
   [[nodiscard]] uint64_t get_observed_write_tag() const { return observed_write_tag_; }
 
+  // Returns the total length of the DiskFile reads of path.
+  [[nodiscard]] uint64_t get_read_bytes(const std::string& path) { return read_bytes_[path]; }
+
   [[nodiscard]] std::vector<std::string> list_paths() const;
   // path must exist.
   SimulatedFile& get_file(const std::string& path) { return *files_.at(path); }
@@ -92,6 +95,7 @@ class Storage {
   uint64_t next_write_tag_ = 0;
   uint64_t observed_write_tag_ = 0;
   std::map<std::string, std::shared_ptr<SimulatedFile>> files_;
+  std::map<std::string, uint64_t> read_bytes_;
   StorageSnapshot substitutes_;
   std::vector<OpenFile*> open_files_;
 };

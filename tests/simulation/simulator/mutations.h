@@ -8,6 +8,7 @@ namespace pairstore::simulation {
 
 // The arguments of is_mutation_enabled() in src/. docs/simulator.md describes each.
 inline constexpr auto kMutations = std::to_array<Mutation>({
+    "backlog-limit",
     "data-disk-generation",
     "disk-log-wait",
     "disk-pool-check",
@@ -17,9 +18,12 @@ inline constexpr auto kMutations = std::to_array<Mutation>({
     "journal-acknowledged-position",
     "journal-scrub",
     "journal-verification",
+    "log-branch-search",
     "log-disk-generation",
+    "log-group-resend",
     "log-record-merge",
     "log-tail-check",
+    "log-write-back",
     "mailbox-write-back",
     "map-page-detachment",
     "mirror-wait",

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "journal/position_encoding.h"
+#include "protocol/feature_level.h"
 
 namespace pairstore {
 namespace {
@@ -23,6 +24,7 @@ struct AdoptedRecord {
   Lsn fallback = 0;  // 0 for none.
   bool is_log_complete = false;
   std::vector<Lsn> earlier_starts;
+  Epoch takeover_epoch = 0;  // Unless 0, the record is at feature level 3.
 
   [[nodiscard]] proto::MailboxRecord to_message() const {
     proto::MailboxRecord record;
@@ -33,6 +35,8 @@ struct AdoptedRecord {
     *record.mutable_checkpoint() = encode_position(make_position(10));
     *record.mutable_disk_log_start() = encode_position(make_position(disk_log_start));
     *record.mutable_committed() = encode_position(make_position(20));
+    record.set_takeover_epoch(takeover_epoch);
+    if (takeover_epoch != 0) record.set_feature_level(kThirdFeatureLevel);
     record.set_is_disk_log_complete(is_log_complete);
     for (const Lsn lsn : earlier_starts)
       *record.add_earlier_disk_log_starts() = encode_position(make_position(lsn));
@@ -151,6 +155,38 @@ TEST(OwnershipRecordTest, FollowsFromAdoptedRecordAndNewOwner) {
     EXPECT_EQ(summarize_record(make_ownership_record(adopted.to_message(), owner)), expected)
         << description;
   }
+}
+
+TEST(OwnershipRecordTest, StartsDiskLogAfterWhatTwoLogDisksHold) {
+  const auto get_log_start = [](const AdoptedRecord& adopted,
+                                std::optional<JournalPosition> logged) {
+    return make_ownership_record(adopted.to_message(),
+                                 {.head = make_position(30), .logged = logged})
+        .disk_log_start()
+        .lsn();
+  };
+  const JournalPosition logged = make_position(27);
+  EXPECT_EQ(get_log_start({.mirror_state = kStale, .takeover_epoch = 1}, std::nullopt), 20);
+  EXPECT_EQ(get_log_start({.mirror_state = kResyncing, .takeover_epoch = 1}, logged), 27);
+  EXPECT_EQ(get_log_start({.is_log_complete = true, .takeover_epoch = 1}, logged), 27);
+  // The former owner has only adopted the records up to committed.
+  EXPECT_EQ(get_log_start({.mirror_state = kStale, .takeover_epoch = 2}, std::nullopt), 10);
+  // The disk log has been stopped.
+  EXPECT_EQ(get_log_start({.takeover_epoch = 1}, logged), 20);
+  // The pool is below feature level 3.
+  EXPECT_EQ(get_log_start({.mirror_state = kStale}, logged), 10);
+}
+
+TEST(OwnershipRecordTest, BoundsDiskLogPartsWithoutWritingOneAgainAtLevel3) {
+  proto::MailboxRecord record =
+      AdoptedRecord{.is_log_complete = true, .takeover_epoch = 1}.to_message();
+  for (Lsn lsn = 30; lsn < 130; ++lsn) {
+    record = make_ownership_record(
+        record, {.head = make_position(lsn), .can_keep_mirror = true, .is_sync_enabled = true});
+  }
+  EXPECT_EQ(record.earlier_disk_log_starts_size(), 16);
+  EXPECT_EQ(get_first_committed_position(record, /*is_sync_enabled=*/true), make_position(129));
+  EXPECT_TRUE(is_in_sync(record));
 }
 
 TEST(OwnershipRecordTest, BoundsDiskLogPartsWithoutCheckpoint) {
