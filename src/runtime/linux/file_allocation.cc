@@ -58,6 +58,11 @@ std::vector<UnreservedRange> list_unreserved_ranges(const FileDescriptor& file, 
 
 }  // namespace
 
+bool is_on_tmpfs(const FileDescriptor& file) {
+  struct statfs file_system{};
+  return fstatfs(file.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
+}
+
 bool is_copy_on_write(const FileDescriptor& file) {
   struct statfs file_system{};
   return fstatfs(file.get(), &file_system) == 0 &&

@@ -9,6 +9,8 @@ namespace pairstore {
 // True for a file system on which any overwrite can need free space.
 bool is_copy_on_write(const FileDescriptor& file);
 
+bool is_on_tmpfs(const FileDescriptor& file);
+
 // Returns how many of the first size_bytes are shared with a reflinked copy.
 uint64_t count_shared_bytes(const FileDescriptor& file, uint64_t size_bytes);
 

@@ -8,6 +8,7 @@
 #include "base/lifetime_guard.h"
 #include "runtime/linux/disk_space.h"
 #include "runtime/linux/errno_error.h"
+#include "runtime/linux/file_allocation.h"
 #include "runtime/linux/files.h"
 
 namespace pairstore {
@@ -35,6 +36,16 @@ void prepare_entry(io_uring_sqe* entry, int descriptor, const Operation& operati
   io_uring_prep_rw(operation.type == OperationType::kRead ? IORING_OP_READ : IORING_OP_WRITE, entry,
                    descriptor, operation.buffer.get(), operation.length, operation.offset);
   if (operation.type == OperationType::kDurableWrite) entry->rw_flags = RWF_DSYNC;
+}
+
+// Returns the result that io_uring would give on tmpfs, where a sync does nothing.
+int execute_directly(int descriptor, const Operation& operation, ByteSpan data) {
+  if (operation.type == OperationType::kSync) return 0;
+  const auto offset = static_cast<off_t>(operation.offset);
+  const ssize_t result = operation.type == OperationType::kRead
+                             ? pread(descriptor, operation.buffer.get(), operation.length, offset)
+                             : pwrite(descriptor, data.data(), data.size(), offset);
+  return result < 0 ? -errno : static_cast<int>(result);
 }
 
 Status check_result(const Operation& operation, const std::string& path) {
@@ -66,7 +77,9 @@ class UringDiskFile final : public DiskFile, private EventSource {
       : EventSource(loop),
         buffer_pool_(loop.get_disk_buffer_pool()),
         file_(std::move(file)),
-        ring_(ring) {}
+        ring_(ring),
+        is_in_memory_(is_on_tmpfs(file_.descriptor)),
+        completion_timer_(loop.get_clock().create_timer([this] { complete_direct_operations(); })) {}
 
   ~UringDiskFile() override {
     stop_watching();
@@ -82,20 +95,18 @@ class UringDiskFile final : public DiskFile, private EventSource {
   [[nodiscard]] uint64_t get_size() const override { return file_.size_bytes; }
 
   void read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete) override {
-    queue_operation(OperationType::kRead, offset, length).on_read = std::move(on_complete);
+    start_operation({.type = OperationType::kRead, .offset = offset, .length = length, .on_read = std::move(on_complete)});
   }
 
   void write(uint64_t offset, ByteSpan data, Durability durability,
              Callback<Status> on_complete) override {
     const auto type =
         durability == Durability::kDurable ? OperationType::kDurableWrite : OperationType::kWrite;
-    Operation& operation = queue_operation(type, offset, data.size());
-    std::copy_n(data.data(), data.size(), operation.buffer.get());
-    operation.on_status = std::move(on_complete);
+    start_operation({.type = type, .offset = offset, .length = data.size(), .on_status = std::move(on_complete)}, data);
   }
 
   void sync(Callback<Status> on_complete) override {
-    queue_operation(OperationType::kSync, 0, 0).on_status = std::move(on_complete);
+    start_operation({.type = OperationType::kSync, .on_status = std::move(on_complete)});
   }
 
   void allocate_space() override { fill_holes(file_); }
@@ -127,15 +138,27 @@ class UringDiskFile final : public DiskFile, private EventSource {
     return {};
   }
 
-  Operation& queue_operation(OperationType type, uint64_t offset, size_t length) {
-    PAIRSTORE_CHECK(offset % kBlockSize == 0);
-    PAIRSTORE_CHECK(length % kBlockSize == 0);
-    PAIRSTORE_CHECK(offset <= get_size());
-    PAIRSTORE_CHECK(length <= get_size() - offset);
+  // data is the payload of a write.
+  void start_operation(Operation operation, ByteSpan data = {}) {
+    PAIRSTORE_CHECK(operation.offset % kBlockSize == 0);
+    PAIRSTORE_CHECK(operation.length % kBlockSize == 0);
+    PAIRSTORE_CHECK(operation.offset <= get_size());
+    PAIRSTORE_CHECK(operation.length <= get_size() - operation.offset);
+    if (!is_in_memory_ || operation.type == OperationType::kRead) {
+      operation.buffer = buffer_pool_.acquire_buffer(operation.length);
+    }
+    if (is_in_memory_) {
+      if (file_status_) operation.result = execute_directly(file_.descriptor.get(), operation, data);
+      direct_operations_.push_back(std::make_unique<Operation>(std::move(operation)));
+      if (!completion_timer_->is_pending()) completion_timer_->start(kYieldDelay);
+      return;
+    }
+    std::copy_n(data.data(), data.size(), operation.buffer.get());
+    queued_operations_.push_back(std::make_unique<Operation>(std::move(operation)));
     schedule_flush();
-    return *queued_operations_.emplace_back(std::make_unique<Operation>(
-        Operation{type, offset, length, buffer_pool_.acquire_buffer(length)}));
   }
+
+  void complete_direct_operations() { run_callbacks(std::exchange(direct_operations_, {})); }
 
   void flush_output() override {
     for (; !queued_operations_.empty() && ring_operation_count_ < kQueueDepth;
@@ -158,6 +181,10 @@ class UringDiskFile final : public DiskFile, private EventSource {
   void handle_events(uint32_t /*epoll_events*/) override {
     const auto operations = take_completed_operations();
     if (!queued_operations_.empty()) schedule_flush();
+    run_callbacks(operations);
+  }
+
+  void run_callbacks(const std::vector<std::unique_ptr<Operation>>& operations) {
     if (file_status_) file_status_ = check_file_intact(file_);
     const LifetimeGuard::Observer lifetime = lifetime_.make_observer();
     for (const auto& operation : operations) {
@@ -186,6 +213,10 @@ class UringDiskFile final : public DiskFile, private EventSource {
   io_uring ring_;       // Each entry owns the Operation in its user data.
   unsigned ring_operation_count_ = 0;
   std::deque<std::unique_ptr<Operation>> queued_operations_;
+  // io_uring passes each operation on tmpfs to a kernel thread, although none can wait for a device.
+  bool is_in_memory_;
+  std::vector<std::unique_ptr<Operation>> direct_operations_;  // Executed, and not reported yet.
+  std::unique_ptr<Timer> completion_timer_;
   LifetimeGuard lifetime_;
 };
 
