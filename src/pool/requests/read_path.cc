@@ -22,12 +22,12 @@ void ReadPath::handle_read(const RequestContext& context) {
   const auto reply = std::make_shared<ReadReply>(context, buffer_size);
   const auto on_complete = [this, reply](const Status& status) {
     if (!status) {
-      replies_.set_read_result(*reply, forward_error(status));
+      replies_.set_read_result(reply, forward_error(status));
       return;
     }
     const HostRequest& read = reply->context.request;
     const MutableByteSpan blocks = reply->buffer.get_bytes();
-    replies_.set_read_result(*reply, blocks.subspan(read.offset % kBlockSize, read.length));
+    replies_.set_read_result(reply, blocks.subspan(read.offset % kBlockSize, read.length));
   };
   const SectorRead read{.volume_id = request.volume_id,
                         .offset = request.offset,

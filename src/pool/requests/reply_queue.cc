@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "runtime/shared_send.h"
 
 namespace pairstore {
 
@@ -16,20 +17,20 @@ void ReplyQueue::send_after_commit(const RequestContext& context, Status status,
 void ReplyQueue::hold_read_reply(const std::shared_ptr<ReadReply>& reply,
                                  uint64_t required_offset) {
   if (required_offset <= replication_.get_committed_position().offset) {
-    meet_condition(*reply);
+    meet_condition(reply);
   } else {
     record_probe("read.waits_for_commit");
     reads_by_required_offset_.emplace(required_offset, reply);
   }
   if (is_mutation_enabled("read-ownership-check")) {
-    meet_condition(*reply);
+    meet_condition(reply);
   } else {
     reads_by_check_id_.emplace_back(replication_.request_ownership_check(), reply);
   }
 }
 
-void ReplyQueue::set_read_result(ReadReply& reply, Result<ByteSpan> result) {
-  reply.result = std::move(result);
+void ReplyQueue::set_read_result(const std::shared_ptr<ReadReply>& reply, Result<ByteSpan> result) {
+  reply->result = std::move(result);
   meet_condition(reply);
 }
 
@@ -40,7 +41,7 @@ void ReplyQueue::send_read_reply(const RequestContext& context, Result<ByteSpan>
     copy_into(reply->buffer.get_bytes(), *result);
     result = reply->buffer.get_bytes();
   }
-  set_read_result(*reply, std::move(result));
+  set_read_result(reply, std::move(result));
   hold_read_reply(reply, required_offset);
 }
 
@@ -65,21 +66,21 @@ void ReplyQueue::send_ready_replies() {
   const JournalPosition& committed = replication_.get_committed_position();
   auto read = reads_by_required_offset_.begin();
   while (read != reads_by_required_offset_.end() && read->first <= committed.offset) {
-    meet_condition(*read->second);
+    meet_condition(read->second);
     read = reads_by_required_offset_.erase(read);
   }
 
   const uint64_t confirmed_check_id = replication_.get_confirmed_check_id();
   while (!reads_by_check_id_.empty() && reads_by_check_id_.front().first <= confirmed_check_id) {
-    meet_condition(*reads_by_check_id_.front().second);
+    meet_condition(reads_by_check_id_.front().second);
     reads_by_check_id_.pop_front();
   }
 }
 
-void ReplyQueue::meet_condition(ReadReply& reply) {
-  if (--reply.unmet_condition_count == 0) {
-    sink_.send_reply(reply.context, reply.result, replication_.get_committed_position().lsn);
-  }
+void ReplyQueue::meet_condition(const std::shared_ptr<ReadReply>& reply) {
+  if (--reply->unmet_condition_count > 0) return;
+  const SharedSend shared(reply->buffer.get_bytes(), reply, SharedSend::Release::kEventually);
+  sink_.send_reply(reply->context, reply->result, replication_.get_committed_position().lsn);
 }
 
 }  // namespace pairstore

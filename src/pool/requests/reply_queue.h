@@ -65,7 +65,7 @@ class ReplyQueue {
   // The reply is sent once both of these have been called, required_offset is committed, and an
   // ownership check that started after hold_read_reply() has succeeded.
   void hold_read_reply(const std::shared_ptr<ReadReply>& reply, uint64_t required_offset);
-  void set_read_result(ReadReply& reply, Result<ByteSpan> result);
+  void set_read_result(const std::shared_ptr<ReadReply>& reply, Result<ByteSpan> result);
   // Calls hold_read_reply() and set_read_result(), with a copy of result.
   void send_read_reply(const RequestContext& context, Result<ByteSpan> result,
                        uint64_t required_offset);
@@ -85,7 +85,7 @@ class ReplyQueue {
 
   // The only place where a write is acknowledged.
   void acknowledge_committed_writes();
-  void meet_condition(ReadReply& reply);
+  void meet_condition(const std::shared_ptr<ReadReply>& reply);
 
   Replication& replication_;
   ReplySink& sink_;

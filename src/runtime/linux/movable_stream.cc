@@ -1,11 +1,11 @@
 #include "runtime/linux/movable_stream.h"
 
 #include "runtime/linux/stream_adoption.h"
+#include "runtime/shared_send.h"
 
 namespace pairstore {
 namespace {
 
-constexpr size_t kMinOutputChunkSize = 32 * kKiB;
 // A system call costs about as much as encrypting and sending this many bytes.
 constexpr uint64_t kSystemCallLoad = 8 * kKiB;
 // No handler stops sending or reading for a shorter queue, so its drain is not worth a wake-up.
@@ -36,9 +36,17 @@ void MovableStream::send(std::span<const ByteSpan> parts) {
   if (local_) {
     local_->send(parts);
   } else if (remote_) {
-    for (const ByteSpan part : parts) output_.append_bytes(part, kMinOutputChunkSize);
+    bool must_flush = false;
+    for (const ByteSpan part : parts) {
+      if (const SharedSend* shared = SharedSend::find_containing(part)) {
+        output_.append_shared(part, shared->get_owner());
+        must_flush |= shared->get_release() == SharedSend::Release::kPromptly;
+      } else {
+        output_.append_copy(part);
+      }
+    }
     is_drain_expected_ = true;
-    schedule_flush();
+    must_flush ? flush_output() : schedule_flush();
   }
 }
 
@@ -103,58 +111,60 @@ void MovableStream::flush_output() {
   // The connection has ended, and a socket would answer these bytes with a reset.
   if (close_error_) change_timer_->start(kYieldDelay);
   is_drain_urgent_ |= get_queued_bytes() >= kMinUrgentDrainSize;
-  remote_->send_bytes(std::move(output_), is_drain_urgent_);
+  remote_->send_bytes(std::exchange(output_, {}), is_drain_urgent_);
 }
 
 void MovableStream::handle_remote_change() {
   const LifetimeGuard::Observer lifetime = lifetime_.make_observer();
+  bool has_remote_input = false;
   if (remote_) {
-    close_error_ = remote_->poll_close_error();
-    if (!deliver_remote_input()) return;
-    if (get_queued_bytes() == 0 && std::exchange(is_drain_expected_, false)) {
-      is_drain_urgent_ = false;
+    // Input from before a pause goes first, which bounds input_.
+    if (std::exchange(has_resumed_, false) && !deliver_buffered_input()) return;
+    RemoteStream::Changes changes = remote_->take_changes(!is_paused_ && !has_resumed_);
+    close_error_ = std::move(changes.close_error);
+    has_remote_input = changes.has_more_input;
+    for (InputChunk& chunk : changes.input) {
+      if (!deliver_chunk(chunk)) return;
+    }
+    if (is_drain_expected_ && get_queued_bytes() == 0) {
+      is_drain_expected_ = is_drain_urgent_ = false;
       handler_->handle_drain();
       if (lifetime.expired()) return;
     }
   }
-  if (!must_report_close()) return;
+  if (!must_report_close(has_remote_input)) return;
   remote_.reset();
   const Error error = *std::exchange(close_error_, std::nullopt);
   handler_->handle_close(error);
 }
 
-// Input from before a pause goes first, which bounds input_.
-bool MovableStream::deliver_remote_input() {
-  if (!is_paused_ && std::exchange(has_resumed_, false) && !deliver_bytes({})) return false;
-  if (is_paused_ || has_resumed_) return true;
-  const ChunkList input = remote_->take_input();
-  return std::ranges::all_of(input.get_parts(),
-                             [this](ByteSpan part) { return deliver_bytes(part); });
+bool MovableStream::deliver_chunk(InputChunk& chunk) {
+  if (is_paused_ || !chunk.try_prepend_bytes(input_->get_bytes())) {
+    input_->append_bytes(chunk.get_bytes());
+    return deliver_buffered_input();
+  }
+  input_->consume_bytes(input_->get_size());
+  const LifetimeGuard::Observer lifetime = lifetime_.make_observer();
+  const size_t consumed_size = handle_data(chunk.get_bytes());
+  if (!lifetime.expired()) input_->append_bytes(chunk.get_bytes().subspan(consumed_size));
+  return !lifetime.expired();
 }
 
-bool MovableStream::deliver_bytes(ByteSpan new_bytes) {
-  const auto input = input_;
-  const bool is_buffered = is_paused_ || input->get_size() > 0;
-  if (is_buffered) input->append_bytes(new_bytes);
-  const ByteSpan data = is_buffered ? input->get_bytes() : new_bytes;
-  if (is_paused_ || data.empty()) return true;
+bool MovableStream::deliver_buffered_input() {
+  if (is_paused_ || input_->get_size() == 0) return true;
   const LifetimeGuard::Observer lifetime = lifetime_.make_observer();
-  const size_t consumed_size = handle_data(data);
-  if (lifetime.expired()) return false;
-  if (is_buffered) {
-    input->consume_bytes(consumed_size);
-  } else {
-    input->append_bytes(data.subspan(consumed_size));
-  }
-  return true;
+  const auto input = input_;
+  const size_t consumed_size = handle_data(input->get_bytes());
+  if (!lifetime.expired()) input->consume_bytes(consumed_size);
+  return !lifetime.expired();
 }
 
 // As on a socket, the end follows the input, unless the handler is paused and has unsent output.
-bool MovableStream::must_report_close() const {
+bool MovableStream::must_report_close(bool has_remote_input) const {
   if (!close_error_) return false;
   if (!remote_) return true;
   if (!is_paused_) return !has_resumed_;
-  return get_queued_bytes() > 0 || (input_->get_size() == 0 && !remote_->has_input());
+  return get_queued_bytes() > 0 || (input_->get_size() == 0 && !has_remote_input);
 }
 
 }  // namespace pairstore

@@ -50,9 +50,9 @@ class MovableStream final : public Stream, private StreamHandler, private EventS
   void recall_stream();
   void handle_remote_change();
   // These return false if the handler has destroyed this object.
-  bool deliver_remote_input();
-  bool deliver_bytes(ByteSpan new_bytes);
-  [[nodiscard]] bool must_report_close() const;
+  bool deliver_chunk(InputChunk& chunk);
+  bool deliver_buffered_input();
+  [[nodiscard]] bool must_report_close(bool has_remote_input) const;
 
   EventLoop& loop_;
   Registry& registry_;
@@ -65,7 +65,7 @@ class MovableStream final : public Stream, private StreamHandler, private EventS
   // The remaining members apply while local_ is null.
   std::optional<RemoteStream> remote_;
   std::string peer_host_;
-  ChunkList output_;                  // Of this iteration.
+  OutputBatch output_;                  // Of this iteration.
   std::shared_ptr<ByteQueue> input_;  // Shared, because handle_data() may destroy this object.
   std::optional<Error> close_error_;  // Until it is reported.
   std::unique_ptr<Timer> change_timer_;

@@ -8,8 +8,8 @@ namespace pairstore {
 class RemoteStream::Pump final : private StreamHandler {
  public:
   struct SharedState {
-    ChunkList input;
-    bool is_reading_paused = false;  // Because input has reached kMaxInputSize.
+    InputChunks input;
+    size_t input_size = 0;  // Reading is paused from kMaxInputSize on.
     bool is_change_posted = false;
     std::optional<Error> close_error;
   };
@@ -37,7 +37,7 @@ class RemoteStream::Pump final : private StreamHandler {
     resume_reading();
   }
 
-  void send_bytes(const ChunkList& bytes, bool is_drain_urgent) {
+  void send_bytes(const OutputBatch& bytes, bool is_drain_urgent) {
     if (!stream_) return;
     stream_->send(bytes.get_parts());
     accepted_bytes_ += bytes.get_size();
@@ -56,31 +56,32 @@ class RemoteStream::Pump final : private StreamHandler {
 
  private:
   size_t handle_data(ByteSpan data) override {
-    ChunkList copy;
-    copy.append_bytes(data);
-    const bool is_full = use_shared_state([&](SharedState& shared) {
-      shared.input.append_list(std::move(copy));
-      return shared.is_reading_paused = shared.input.get_size() >= kMaxInputSize;
+    InputChunk chunk(data);
+    bool is_full = false;
+    report_change(/*is_urgent=*/true, [&](SharedState& shared) {
+      shared.input.push_back(std::move(chunk));
+      shared.input_size += data.size();
+      is_full = shared.input_size >= kMaxInputSize;
     });
     if (is_full) stream_->set_reading_paused(true);
-    report_change(/*is_urgent=*/true);
     return data.size();
   }
 
   void handle_drain() override {
     written_bytes_ = accepted_bytes_;
-    report_change(std::exchange(is_drain_urgent_, false));
+    report_change(std::exchange(is_drain_urgent_, false), [](SharedState& /*shared*/) {});
   }
 
   void handle_close(const Error& error) override {
-    use_shared_state([&](SharedState& shared) { shared.close_error = error; });
+    report_change(/*is_urgent=*/true, [&](SharedState& shared) { shared.close_error = error; });
     stream_.reset();
-    report_change(/*is_urgent=*/true);
   }
 
-  void report_change(bool is_urgent) {
-    const bool is_posted = use_shared_state(
-        [](SharedState& shared) { return std::exchange(shared.is_change_posted, true); });
+  void report_change(bool is_urgent, absl::FunctionRef<void(SharedState&)> change) {
+    const bool is_posted = use_shared_state([change](SharedState& shared) {
+      change(shared);
+      return std::exchange(shared.is_change_posted, true);
+    });
     if (!is_posted) parent_queue_.push_callback(on_change_);
     if (is_urgent) parent_queue_.wake_blocked_loop();
   }
@@ -109,7 +110,7 @@ RemoteStream::~RemoteStream() {
   thread_.post_to_worker([pump = std::move(pump_)]() mutable { pump.reset(); });
 }
 
-void RemoteStream::send_bytes(ChunkList bytes, bool is_drain_urgent) {
+void RemoteStream::send_bytes(OutputBatch bytes, bool is_drain_urgent) {
   posted_bytes_ += bytes.get_size();
   thread_.post_to_worker([pump = pump_.get(), bytes = std::move(bytes), is_drain_urgent] {
     pump->send_bytes(bytes, is_drain_urgent);
@@ -118,35 +119,34 @@ void RemoteStream::send_bytes(ChunkList bytes, bool is_drain_urgent) {
 
 size_t RemoteStream::get_queued_bytes() const { return posted_bytes_ - pump_->get_written_bytes(); }
 
-ChunkList RemoteStream::take_input() {
-  bool was_paused = false;
-  ChunkList input = pump_->use_shared_state([&](Pump::SharedState& shared) {
-    was_paused = std::exchange(shared.is_reading_paused, false);
-    return std::move(shared.input);
-  });
-  if (was_paused) thread_.post_to_worker([pump = pump_.get()] { pump->resume_reading(); });
-  return input;
-}
-
-bool RemoteStream::has_input() const {
-  return pump_->use_shared_state(
-      [](const Pump::SharedState& shared) { return shared.input.get_size() > 0; });
-}
-
-std::optional<Error> RemoteStream::poll_close_error() {
-  return pump_->use_shared_state([](Pump::SharedState& shared) {
+RemoteStream::Changes RemoteStream::take_changes(bool takes_input) {
+  Changes changes;
+  size_t taken_size = 0;
+  pump_->use_shared_state([&](Pump::SharedState& shared) {
+    if (takes_input) {
+      changes.input = std::exchange(shared.input, {});
+      taken_size = std::exchange(shared.input_size, 0);
+    }
+    changes.has_more_input = shared.input_size > 0;
+    changes.close_error = shared.close_error;
     shared.is_change_posted = false;
-    return shared.close_error;
   });
+  if (taken_size >= kMaxInputSize) {
+    thread_.post_to_worker([pump = pump_.get()] { pump->resume_reading(); });
+  }
+  return changes;
 }
 
 std::optional<DetachedStream> RemoteStream::recall_stream() {
   std::optional<DetachedStream> stream;
   thread_.run_on_worker([&] { stream = pump_->release_stream(); });
   if (!stream) return stream;
-  ChunkList input = take_input();
-  input.append_bytes(stream->input);
-  stream->input = concatenate_bytes(input.get_parts());
+  Bytes input;
+  for (const InputChunk& chunk : take_changes(/*takes_input=*/true).input) {
+    append_bytes(input, chunk.get_bytes());
+  }
+  append_bytes(input, stream->input);
+  stream->input = std::move(input);
   return stream;
 }
 

@@ -3,7 +3,8 @@
 #include <mutex>
 
 #include "runtime/linux/callback_queue.h"
-#include "runtime/linux/chunk_list.h"
+#include "runtime/linux/input_chunk.h"
+#include "runtime/linux/output_batch.h"
 #include "runtime/linux/detached_stream.h"
 #include "runtime/worker_loop.h"
 
@@ -13,7 +14,7 @@ namespace pairstore {
 // loop, which learns of input, of sent output and of the end of the connection from on_change.
 class RemoteStream {
  public:
-  // The I/O thread stops reading while this much input waits for take_input().
+  // The I/O thread stops reading while this much input waits to be taken.
   static constexpr size_t kMaxInputSize = 256 * kKiB;
 
   // on_change runs on the parent, whose queue is parent_queue, also after this object's
@@ -28,13 +29,16 @@ class RemoteStream {
   [[nodiscard]] WorkerLoop& get_thread() const { return thread_; }
 
   // Unless is_drain_urgent, the drain of these bytes does not wake a blocked parent.
-  void send_bytes(ChunkList bytes, bool is_drain_urgent);
+  void send_bytes(OutputBatch bytes, bool is_drain_urgent);
   [[nodiscard]] size_t get_queued_bytes() const;
 
-  ChunkList take_input();
-  [[nodiscard]] bool has_input() const;
-  // Once it returns an error, no further input arrives. Arms the next call of on_change.
-  std::optional<Error> poll_close_error();
+  struct Changes {
+    InputChunks input;
+    bool has_more_input = false;       // It has not been taken.
+    std::optional<Error> close_error;  // Once it is set, no further input arrives.
+  };
+  // Arms the next call of on_change.
+  Changes take_changes(bool takes_input);
 
   // Blocks until the I/O thread has released the connection, or returns nullopt if that has ended.
   // The result includes the input that has not been taken. Only destruction may follow a success.
