@@ -1,7 +1,10 @@
 #include "pool/state/index_generation.h"
 
 #include <algorithm>
+#include <bit>
 #include <ranges>
+
+#include "base/test_hooks.h"
 
 namespace pairstore {
 namespace {
@@ -32,13 +35,26 @@ const std::byte* get_sector_data(const JournalRing& ring, SectorRef ref) {
   return ring.get_contiguous_bytes(0, ring.get_capacity()).data() + get_ring_offset(ref);
 }
 
+void IndexGeneration::add_volume_operation(VolumeOperation operation) {
+  volume_operations_.push_back(operation);
+  operand_ids_.insert({operation.target_id, operation.source_id});
+}
+
 void IndexGeneration::add_sectors(VolumeId volume_id, uint64_t first_sector, uint64_t sector_count,
                                   SectorRef first_ref) {
   const SectorRef stride = first_ref == kZeroSector ? 0 : kSectorRefStride;
   const uint64_t end_sector = first_sector + sector_count;
   SectorRef ref = first_ref;
+  uint64_t* group_mask = nullptr;
   for (uint64_t sector = first_sector; sector < end_sector;) {
-    BlockRefs& refs = blocks_[{volume_id, sector / kSectorsPerBlock}];
+    const uint64_t block = sector / kSectorsPerBlock;
+    const auto [entry, is_new] = blocks_.try_emplace(BlockKey{volume_id, block});
+    if (block % kBlocksPerGroup == 0) group_mask = nullptr;
+    if (is_new) {
+      if (group_mask == nullptr) group_mask = &group_masks_[{volume_id, block / kBlocksPerGroup}];
+      *group_mask |= uint64_t{1} << (block % kBlocksPerGroup);
+    }
+    BlockRefs& refs = entry->second;
     const uint64_t block_end = std::min(end_sector, align_up(sector + 1, kSectorsPerBlock));
     for (; sector < block_end; ++sector, ref += stride) refs[sector % kSectorsPerBlock] = ref;
   }
@@ -87,6 +103,7 @@ void IndexGeneration::resolve_allocation(VolumeId volume_id, uint64_t first_bloc
 }
 
 VolumeId IndexGeneration::get_source_volume(VolumeId volume_id) const {
+  if (!has_operation_on_volume(volume_id)) return volume_id;
   for (const VolumeOperation& operation : std::views::reverse(volume_operations_)) {
     if (operation.target_id == volume_id) volume_id = operation.source_id;
   }
@@ -113,23 +130,26 @@ CheckpointBatch IndexGeneration::make_batch(const JournalRing& ring) const {
 std::vector<uint64_t> IndexGeneration::find_blocks(VolumeId volume_id, uint64_t first_block,
                                                    uint64_t end_block) const {
   std::vector<uint64_t> found;
-  if (end_block - first_block < blocks_.size()) {
-    for (uint64_t block = first_block; block < end_block; ++block) {
-      if (blocks_.contains({volume_id, block})) found.push_back(block);
+  const GroupKey end_key{volume_id, divide_rounding_up(end_block, kBlocksPerGroup)};
+  for (auto group = group_masks_.lower_bound({volume_id, first_block / kBlocksPerGroup});
+       group != group_masks_.end() && group->first < end_key; ++group) {
+    for (uint64_t mask = group->second; mask != 0; mask &= mask - 1) {
+      record_probe("index.block_visited");
+      const uint64_t block = (group->first.second * kBlocksPerGroup) + std::countr_zero(mask);
+      if (block >= first_block && block < end_block) found.push_back(block);
     }
-    return found;
-  }
-  for (const auto& [key, refs] : blocks_) {
-    if (key.first == volume_id && key.second >= first_block && key.second < end_block)
-      found.push_back(key.second);
   }
   return found;
 }
 
 void IndexGeneration::add_zeroed_blocks(VolumeId volume_id, uint64_t first_block,
                                         uint64_t end_block) {
-  for (const uint64_t block : find_blocks(volume_id, first_block, end_block))
+  for (const uint64_t block : find_blocks(volume_id, first_block, end_block)) {
     blocks_.erase({volume_id, block});
+    const auto group = group_masks_.find({volume_id, block / kBlocksPerGroup});
+    group->second &= ~(uint64_t{1} << (block % kBlocksPerGroup));
+    if (group->second == 0) group_masks_.erase(group);
+  }
 
   // Absorb every range that overlaps or touches the new one, from the last to the first.
   auto next = zeroed_ranges_.upper_bound({volume_id, end_block});

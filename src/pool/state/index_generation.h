@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "journal/journal_ring.h"
 #include "store/store.h"
@@ -31,7 +32,7 @@ const std::byte* get_sector_data(const JournalRing& ring, SectorRef ref);
 class IndexGeneration {
  public:
   // Requires !has_data().
-  void add_volume_operation(VolumeOperation operation) { volume_operations_.push_back(operation); }
+  void add_volume_operation(VolumeOperation operation);
   // first_ref is the first sector's data, or kZeroSector.
   void add_sectors(VolumeId volume_id, uint64_t first_sector, uint64_t sector_count,
                    SectorRef first_ref);
@@ -40,6 +41,10 @@ class IndexGeneration {
   [[nodiscard]] bool has_data() const { return !blocks_.empty() || !zeroed_ranges_.empty(); }
   [[nodiscard]] const std::vector<VolumeOperation>& get_volume_operations() const {
     return volume_operations_;
+  }
+  // True if an operation copies the volume or replaces its contents.
+  [[nodiscard]] bool has_operation_on_volume(VolumeId volume_id) const {
+    return operand_ids_.contains(volume_id);
   }
   [[nodiscard]] bool may_free_space() const {
     return !volume_operations_.empty() || !zeroed_ranges_.empty();
@@ -50,7 +55,8 @@ class IndexGeneration {
   // Fills the unknown elements of blocks, which start at first_block, in the same way.
   void resolve_allocation(VolumeId volume_id, uint64_t first_block,
                           std::span<Allocation> blocks) const;
-  // Returns the indexes of the written blocks in a range, in no particular order.
+  // Returns the indexes of the written blocks in a range, in ascending order. The cost follows
+  // their number, and neither the length of the range nor the size of the index.
   [[nodiscard]] std::vector<uint64_t> find_blocks(VolumeId volume_id, uint64_t first_block,
                                                   uint64_t end_block) const;
   // Returns the volume whose earlier contents volume_id starts this generation with, or 0 if it
@@ -64,12 +70,17 @@ class IndexGeneration {
  private:
   using BlockKey = std::pair<VolumeId, uint64_t>;
 
+  using GroupKey = std::pair<VolumeId, uint64_t /*block_index / kBlocksPerGroup*/>;
+  static constexpr uint64_t kBlocksPerGroup = 64;
+
   void add_zeroed_blocks(VolumeId volume_id, uint64_t first_block, uint64_t end_block);
   [[nodiscard]] bool is_zeroed(const BlockKey& key) const;
 
   std::vector<VolumeOperation> volume_operations_;
+  absl::flat_hash_set<VolumeId> operand_ids_;
   absl::btree_map<BlockKey, uint64_t> zeroed_ranges_;  // First block to end block. Disjoint.
   absl::flat_hash_map<BlockKey, BlockRefs> blocks_;
+  absl::btree_map<GroupKey, uint64_t> group_masks_;  // The keys of blocks_ as bits. None is 0.
 };
 
 }  // namespace pairstore

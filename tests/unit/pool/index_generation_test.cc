@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "base/test_hooks.h"
+
 namespace pairstore {
 namespace {
 
@@ -73,6 +75,28 @@ TEST(IndexGenerationTest, FollowsVolumeOperationsBackwards) {
   EXPECT_EQ(index.get_source_volume(3), 1);
   EXPECT_EQ(index.get_source_volume(1), 0);
   EXPECT_EQ(index.get_source_volume(4), 4);
+}
+
+TEST(IndexGenerationTest, ZeroingVisitsOnlyTheBlocksInItsRange) {
+  constexpr uint64_t kCount = 100'000;
+  constexpr uint64_t kRangeSectors = 1 * kGiB / kSectorSize;
+  IndexGeneration index;
+  index.add_sectors(1, 0, kCount * kSectorsPerBlock, kZeroSector);
+  index.add_sectors(2, kRangeSectors, kSectorsPerBlock, kZeroSector);
+  uint64_t visit_count = 0;
+#ifdef PAIRSTORE_TEST_HOOKS
+  get_test_hooks().on_probe = [&](std::string_view /*name*/) { ++visit_count; };
+#endif
+  for (uint64_t range = 0; range < kCount; ++range) {
+    index.add_zeroes(2, range % 1000 * kRangeSectors, kRangeSectors);
+  }
+#ifdef PAIRSTORE_TEST_HOOKS
+  get_test_hooks().on_probe = nullptr;
+#endif
+  EXPECT_EQ(visit_count, kHasTestHooks ? 1 : 0);
+  EXPECT_TRUE(index.find_blocks(2, 0, kMaxVolumeSize / kBlockSize).empty());
+  EXPECT_EQ(index.find_blocks(1, 62, 66), (std::vector<uint64_t>{62, 63, 64, 65}));
+  EXPECT_EQ(index.find_blocks(1, 0, kMaxVolumeSize / kBlockSize).size(), kCount);
 }
 
 }  // namespace
