@@ -41,3 +41,15 @@ layers to the manifest.
 
 A request covers 256 MiB, and 0.1.0 controllers refuse longer ones. Instead of raising that limit, the reply says
 how far the following hole extends, up to 4 GiB. Programs that do not know the field ignore it.
+
+## Many clones
+
+8,000 clones that each wrote the same 32 chunks stalled a database for 42 s: each first write took a pass over all versions.
+
+| Change | Effect |
+|---|---|
+| A checkpoint groups its writes, and its short trims, by chunk instead of by volume | One pass serves all volumes that change the chunk. |
+| A read seeks to each ancestor if the family has over 64 layers per ancestor | A clone, or the completion of its partial block, does not scan its siblings. |
+| Deferred trims update a family's derived state once | It took a pass over all layers per volume, without yielding. |
+
+With all three, the database's longest request took 0.1 s (one run, on a loaded machine). They were not timed separately.

@@ -144,7 +144,7 @@ class StoreVerifier {
     std::vector<ChunkOwnership::CountStep> steps;
     ownership.append_count_steps(1, steps);
     for (const auto& step : steps) counts.mapped_block_steps[step.volume_index] += step.block_count;
-    ownership.update(kNoLayer, 0, 0);
+    ownership.update({});
     // Sweeps skip a detached page, and its reattachment starts another one.
     const bool awaits_sweep = family.get_sweep() || family.needs_recount() ||
                               map_.ownership_tree.find_detach_serial(chunk.get_key_range()) != 0;

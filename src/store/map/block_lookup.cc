@@ -1,19 +1,52 @@
 #include "store/map/block_lookup.h"
 
+#include "base/test_hooks.h"
+
 namespace pairstore {
 namespace {
+
+// A seek to one layer's entries costs about as much as scanning this many entries.
+constexpr size_t kEntriesPerSeek = 64;
+
+// Returns the entries of a layer and its ancestors, or nullopt if some are unreadable.
+Task<std::optional<EntryVector>> scan_ancestors(const BufferedTree& owners,
+                                                const VolumeFamily& family, ChunkId chunk,
+                                                LayerId layer_id) {
+  record_probe("store.ancestors_scanned");
+  EntryVector entries;
+  for (; layer_id != kNoLayer; layer_id = family.get_layer(layer_id).parent_id) {
+    const KeyRange keys{chunk.get_ownership_key(layer_id, 0),
+                        chunk.get_ownership_key(layer_id + 1, 0)};
+    const BufferedTree::PartialScan scanned = co_await owners.scan_readable(keys);
+    if (!scanned.gaps.empty()) co_return std::nullopt;
+    entries.insert(entries.end(), scanned.entries.begin(), scanned.entries.end());
+  }
+  co_return entries;
+}
 
 // The view omits the layers that were born at birth_limit or later.
 Task<ChunkView> load_view(PageStore& pages, const BlockMapState& state, ChunkId chunk,
                           VolumeId volume_id, uint32_t birth_limit, ChunkViewCache* cache) {
   const uint64_t checkpoint_number = cache != nullptr ? cache->get_checkpoint_number() : 0;
   const BufferedTree owners(pages, kOwnershipTree, state.ownership_tree);
-  const BufferedTree::PartialScan scanned = co_await owners.scan_readable(chunk.get_key_range());
   const VolumeFamily& family = *state.families.at(chunk.family_id);
+  const LayerId layer_id = family.get_volume_layer_id(volume_id);
+  const size_t seek_count = family.get_position(layer_id).ancestor_count + 1;
+  // One of many clones reads only its few ancestors, and not the versions of all its siblings.
+  std::optional<EntryVector> inherited;
+  if (seek_count * kEntriesPerSeek < family.get_layers().size() && !state.ownership_tree.detached) {
+    inherited = co_await scan_ancestors(owners, family, chunk, layer_id);
+  }
+  BufferedTree::PartialScan scanned;
+  if (inherited) {
+    scanned.entries = std::move(*inherited);
+  } else {
+    scanned = co_await owners.scan_readable(chunk.get_key_range());
+  }
   ChunkOwnership ownership(family, scanned.entries, find_min_birth(scanned.gaps, chunk));
   ownership.add_deferred_holes(chunk.chunk_index);
-  ChunkView view = ownership.get_view(family.get_volume_layer_id(volume_id), birth_limit);
-  if (cache != nullptr && scanned.entries.size() >= ChunkViewCache::kMinEntryCount &&
+  ChunkView view = ownership.get_view(layer_id, birth_limit);
+  if (cache != nullptr && (inherited || scanned.entries.size() >= ChunkViewCache::kMinEntryCount) &&
       view.unknown_mask == 0 && cache->get_checkpoint_number() == checkpoint_number) {
     cache->insert_view(volume_id, chunk.chunk_index, view);
   }

@@ -26,24 +26,22 @@ constexpr Duration kOwnerScanCost(5);  // For each ownership entry.
 constexpr Duration kTreeUpdateCost(50);
 constexpr Duration kMaxUnchargedCost = std::chrono::microseconds(25);
 
-// Splits writes into the maximal runs that have equal keys and at most max_size elements.
-template <typename KeyFunction>
-std::vector<std::span<const BlockWrite>> split_writes(std::span<const BlockWrite> writes,
-                                                      size_t max_size, KeyFunction get_key) {
-  std::vector<std::span<const BlockWrite>> runs;
-  while (!writes.empty()) {
+// Splits items into the maximal runs that have equal keys.
+template <typename Item, typename KeyFunction>
+std::vector<std::span<Item>> split_into_runs(std::span<Item> items, KeyFunction get_key) {
+  std::vector<std::span<Item>> runs;
+  while (!items.empty()) {
     size_t size = 1;
-    while (size < std::min(max_size, writes.size()) &&
-           get_key(writes[size]) == get_key(writes[0])) {
-      ++size;
-    }
-    runs.push_back(writes.first(size));
-    writes = writes.subspan(size);
+    while (size < items.size() && get_key(items[size]) == get_key(items[0])) ++size;
+    runs.push_back(items.first(size));
+    items = items.subspan(size);
   }
   return runs;
 }
 
-uint64_t get_chunk_index(const BlockWrite& write) { return write.block_index / kBlocksPerChunk; }
+std::pair<VolumeId, uint64_t> get_volume_chunk(const BlockWrite& write) {
+  return {write.volume_id, write.block_index / kBlocksPerChunk};
+}
 
 OwnedBlocks decode_owned_blocks(const TreeEntry& entry) {
   return {get_ownership_layer_id(entry.key), get_ownership_slot(entry.key), entry.value};
@@ -68,6 +66,19 @@ BlockMapWriter::BlockMapWriter(PageStore& pages, BlockMapState state, Options op
     if (!log_.free_block(address)) return;
     dead_blocks_.put({.key = get_dead_block_key(address), .value = get_block_bit(address)});
   });
+}
+
+BlockMask BlockMapWriter::get_write_mask(std::span<const BlockWrite> writes) {
+  BlockMask mask = 0;
+  for (const BlockWrite& write : writes) mask |= get_block_bit(write.block_index);
+  return mask;
+}
+
+std::vector<std::span<BlockMapWriter::ChunkChange>> BlockMapWriter::group_by_chunk(
+    std::vector<ChunkChange>& changes) {
+  const auto get_key = [](const ChunkChange& change) { return change.chunk.get_key(); };
+  if (!std::ranges::is_sorted(changes, {}, get_key)) std::ranges::stable_sort(changes, {}, get_key);
+  return split_into_runs(std::span(changes), get_key);
 }
 
 VolumeFamily& BlockMapWriter::get_mutable_family(FamilyId family_id) {
@@ -122,31 +133,74 @@ void BlockMapWriter::apply_volume_operation(VolumeOperation operation) {
 }
 
 Task<Status> BlockMapWriter::zero_ranges(std::span<const BlockRange> ranges) {
-  absl::btree_map<VolumeId, std::vector<BlockInterval>> deferred_ranges;
+  absl::btree_map<FamilyId, IntervalsByVolume> deferred_ranges;
+  std::vector<BlockRange> short_ranges;
   for (const BlockRange& range : ranges) {
     if (!state_.family_ids.contains(range.volume_id)) continue;
-    const KeyRange keys =
-        get_chunk_key_range(state_.family_ids.at(range.volume_id), get_block_interval(range));
-    Task<Result<BlockInterval>> zeroing =
-        has_detached_owners(keys) ? zero_each_chunk(range) : zero_within_budget(range);
-    const Result<BlockInterval> rest = co_await zeroing;
-    if (!rest) co_return forward_error(rest);
-    if (rest->begin < rest->end) deferred_ranges[range.volume_id].push_back(*rest);
+    const FamilyId family_id = state_.family_ids.at(range.volume_id);
+    BlockInterval rest = get_block_interval(range);
+    const bool is_detached = has_detached_owners(get_chunk_key_range(family_id, rest));
+    if (is_detached || range.block_count >= kMinDeferredBlocks) {
+      Task<Result<BlockInterval>> zeroing =
+          is_detached ? zero_each_chunk(range) : zero_within_budget(range);
+      const Result<BlockInterval> remainder = co_await zeroing;
+      if (!remainder) co_return forward_error(remainder);
+      rest = *remainder;
+    }
+    if (rest.begin >= rest.end) continue;
+    if (rest.end - rest.begin < kMinDeferredBlocks) {
+      short_ranges.push_back({range.volume_id, rest.begin, rest.end - rest.begin});
+    } else {
+      deferred_ranges[family_id][range.volume_id].push_back(rest);
+    }
   }
-  for (auto& [volume_id, intervals] : deferred_ranges) {
+  const Status status = co_await zero_short_ranges(short_ranges);
+  if (!status) co_return status;
+  for (auto& [family_id, intervals] : deferred_ranges) {
     record_probe("store.zeroing_deferred");
-    changed_chunks_.push_back({volume_id});
-    get_mutable_family(state_.family_ids.at(volume_id))
-        .defer_zeroing(volume_id, std::move(intervals));
+    for (const auto& entry : intervals) changed_chunks_.push_back({entry.first});
+    get_mutable_family(family_id).defer_zeroing(std::move(intervals));
   }
   co_return Status();
+}
+
+Task<Status> BlockMapWriter::zero_short_ranges(std::span<const BlockRange> ranges) {
+  std::vector<ChunkChange> changes;
+  for (const BlockRange& range : ranges) {
+    const BlockInterval interval = get_block_interval(range);
+    for (ChunkId chunk{state_.family_ids.at(range.volume_id), interval.begin / kBlocksPerChunk};
+         chunk.chunk_index * kBlocksPerChunk < interval.end; ++chunk.chunk_index) {
+      if (changes.empty() || changes.back().volume_id != range.volume_id ||
+          changes.back().chunk.chunk_index != chunk.chunk_index) {
+        changes.emplace_back(chunk, range.volume_id);
+      }
+      changes.back().zeroed_mask |= get_interval_mask(interval, chunk.chunk_index);
+    }
+  }
+  const auto chunks = group_by_chunk(changes);
+  for (const std::span<ChunkChange> chunk_changes : chunks) {
+    const ChunkId chunk = chunk_changes.front().chunk;
+    co_await slicer_.reserve_time(kChunkLookupCost + std::exchange(update_cost_, {}));
+    const Result<EntryVector> stored = co_await scan_owners(chunk.get_key_range());
+    if (!stored) co_return forward_error(stored);
+    reclaim_budget_ -= kBudgetPerScannedEntry * std::ssize(*stored);
+    if (!stored->empty()) update_chunk(chunk, *stored, chunk_changes);
+  }
+  co_return Status();
+}
+
+void BlockMapWriter::zero_chunk(ChunkId chunk, EntrySpan stored, VolumeId volume_id,
+                                BlockInterval interval) {
+  ChunkChange change{.chunk = chunk,
+                     .volume_id = volume_id,
+                     .zeroed_mask = get_interval_mask(interval, chunk.chunk_index)};
+  update_chunk(chunk, stored, {&change, 1});
 }
 
 Task<Result<BlockInterval>> BlockMapWriter::zero_within_budget(BlockRange range) {
   const FamilyId family_id = state_.family_ids.at(range.volume_id);
   BlockInterval rest = get_block_interval(range);
-  while (rest.begin < rest.end &&
-         (reclaim_budget_ > 0 || rest.end - rest.begin < kMinDeferredBlocks)) {
+  while (rest.begin < rest.end && reclaim_budget_ > 0) {
     co_await slicer_.reserve_time(kChunkLookupCost);
     const auto scanned = co_await scan_owners(get_chunk_key_range(family_id, rest), kOwnersPerScan);
     if (!scanned) co_return forward_error(scanned);
@@ -154,9 +208,7 @@ Task<Result<BlockInterval>> BlockMapWriter::zero_within_budget(BlockRange range)
     reclaim_budget_ -= kBudgetPerScannedEntry * std::ssize(*scanned);
     for (EntrySpan entries = *scanned; !entries.empty();) {
       const ChunkId chunk = get_key_chunk(entries.front().key);
-      update_chunk(chunk, consume_chunk_entries(entries),
-                   {.volume_id = range.volume_id,
-                    .zeroed_mask = get_interval_mask(rest, chunk.chunk_index)});
+      zero_chunk(chunk, consume_chunk_entries(entries), range.volume_id, rest);
       rest.begin = (chunk.chunk_index + 1) * kBlocksPerChunk;
       co_await reserve_update_time();
     }
@@ -171,9 +223,7 @@ Task<Result<BlockInterval>> BlockMapWriter::zero_each_chunk(BlockRange range) {
        chunk.chunk_index * kBlocksPerChunk < interval.end; ++chunk.chunk_index) {
     const Result<EntryVector> stored = co_await scan_owners(chunk.get_key_range());
     if (!stored) co_return forward_error(stored);
-    update_chunk(chunk, *stored,
-                 {.volume_id = range.volume_id,
-                  .zeroed_mask = get_interval_mask(interval, chunk.chunk_index)});
+    zero_chunk(chunk, *stored, range.volume_id, interval);
     co_await reserve_update_time();
   }
   co_return BlockInterval();
@@ -181,11 +231,24 @@ Task<Result<BlockInterval>> BlockMapWriter::zero_each_chunk(BlockRange range) {
 
 Task<Status> BlockMapWriter::write_blocks(std::vector<BlockWrite> writes) {
   std::ranges::sort(writes, {}, [](const BlockWrite& write) { return write.get_key(); });
-  const auto groups =
-      split_writes(writes, kWritesPerLookupGroup, std::mem_fn(&BlockWrite::volume_id));
-  for (const std::span<const BlockWrite> group : groups) {
-    const Status status = co_await write_volume_blocks(group);
+  const auto runs = split_into_runs(std::span(std::as_const(writes)), get_volume_chunk);
+  std::vector<ChunkChange> changes;
+  changes.reserve(runs.size());
+  for (const std::span<const BlockWrite> run : runs) {
+    const auto [volume_id, chunk_index] = get_volume_chunk(run.front());
+    changes.emplace_back(ChunkId{get_or_create_family(volume_id), chunk_index}, volume_id).writes =
+        run;
+  }
+  const auto chunks = group_by_chunk(changes);
+  for (std::span rest(chunks); !rest.empty();) {
+    size_t chunk_count = 0;
+    for (size_t write_count = 0; chunk_count < rest.size() && write_count < kWritesPerLookupGroup;
+         ++chunk_count) {
+      for (const ChunkChange& change : rest[chunk_count]) write_count += change.writes.size();
+    }
+    const Status status = co_await write_chunks(rest.first(chunk_count));
     if (!status) co_return status;
+    rest = rest.subspan(chunk_count);
   }
   const size_t partial_count = state_.partial_blocks.blocks.size();
   if (partial_count <= options_.shape.max_partial_blocks) co_return Status();
@@ -198,60 +261,64 @@ Task<Status> BlockMapWriter::write_blocks(std::vector<BlockWrite> writes) {
   co_return Status();
 }
 
-Task<Result<BlockMapWriter::ChunkLookup>> BlockMapWriter::look_up_chunk(
-    ChunkId chunk, std::span<const BlockWrite> writes) {
-  const VolumeFamily& family = *state_.families.at(chunk.family_id);
+Task<Result<bool>> BlockMapWriter::find_own_blocks(ChunkChange& change) {
+  if (std::ranges::any_of(change.writes, is_partial_write)) co_return false;
+  const ChunkId chunk = change.chunk;
+  const LayerId layer_id =
+      state_.families.at(chunk.family_id)->get_volume_layer_id(change.volume_id);
+  const KeyRange keys{chunk.get_ownership_key(layer_id, 0),
+                      chunk.get_ownership_key(layer_id, kHoleSlot)};
+  const Result<EntryVector> entries = co_await scan_owners(keys);
+  if (!entries) co_return forward_error(entries);
+  update_cost_ += kChunkLookupCost;
+  std::ranges::transform(*entries, std::back_inserter(change.written_blocks), decode_owned_blocks);
+  co_return (get_write_mask(change.writes) & ~merge_masks(change.written_blocks)) == 0;
+}
+
+Task<Result<std::optional<EntryVector>>> BlockMapWriter::look_up_chunk(
+    std::span<ChunkChange> changes) {
+  const ChunkId chunk = changes.front().chunk;
   const KeyRange keys = chunk.get_key_range();
-  if (family.get_layers().size() > kMaxScannedLayerCount && !has_detached_owners(keys) &&
-      !state_.partial_blocks.has_blocks_in(keys) &&
-      std::ranges::none_of(writes, is_partial_write)) {
-    const LayerId layer_id = family.get_volume_layer_id(writes.front().volume_id);
-    const KeyRange own_keys{chunk.get_ownership_key(layer_id, 0),
-                            chunk.get_ownership_key(layer_id, kHoleSlot)};
-    Result<EntryVector> own_entries = co_await scan_owners(own_keys);
-    if (!own_entries) co_return forward_error(own_entries);
-    BlockMask own_mask = 0;
-    for (const TreeEntry& entry : *own_entries) own_mask |= entry.value;
-    const auto is_owned = [own_mask](const BlockWrite& write) {
-      return (own_mask & get_block_bit(write.block_index)) != 0;
-    };
-    if (std::ranges::all_of(writes, is_owned)) co_return ChunkLookup{std::move(*own_entries), true};
+  bool is_overwrite =
+      state_.families.at(chunk.family_id)->get_layers().size() > kMaxScannedLayerCount &&
+      !has_detached_owners(keys) && !state_.partial_blocks.has_blocks_in(keys);
+  for (size_t index = 0; is_overwrite && index < changes.size(); ++index) {
+    const Result<bool> is_owned = co_await find_own_blocks(changes[index]);
+    if (!is_owned) co_return forward_error(is_owned);
+    is_overwrite = *is_owned;
   }
+  if (is_overwrite) co_return std::optional<EntryVector>();
   Result<EntryVector> entries = co_await scan_owners(keys);
   if (!entries) co_return forward_error(entries);
   update_cost_ += kOwnerScanCost * entries->size();
-  co_return ChunkLookup{std::move(*entries)};
+  co_return std::optional(std::move(*entries));
 }
 
-Task<Status> BlockMapWriter::write_volume_blocks(std::span<const BlockWrite> writes) {
-  const VolumeId volume_id = writes.front().volume_id;
-  const FamilyId family_id = get_or_create_family(volume_id);
-  const auto chunk_writes = split_writes(writes, kBlocksPerChunk, get_chunk_index);
-
-  co_await slicer_.reserve_time(kChunkLookupCost * chunk_writes.size());
-  std::vector<Task<Result<ChunkLookup>>> lookups;
-  lookups.reserve(chunk_writes.size());
-  for (const auto& run : chunk_writes) {
-    lookups.push_back(look_up_chunk({family_id, get_chunk_index(run[0])}, run));
+Task<Status> BlockMapWriter::write_chunks(std::span<const std::span<ChunkChange>> chunks) {
+  co_await slicer_.reserve_time(kChunkLookupCost * chunks.size());
+  std::vector<Task<Result<std::optional<EntryVector>>>> lookups;
+  lookups.reserve(chunks.size());
+  for (const std::span<ChunkChange> changes : chunks) {
+    lookups.push_back(look_up_chunk(changes));
     if (update_cost_ >= kMaxUnchargedCost) co_await reserve_update_time();
   }
   const auto stored = co_await await_all(std::move(lookups));
   if (!stored) co_return forward_error(stored);
 
   std::vector<BlockAppend> appends;
-  appends.reserve(writes.size());
-  for (size_t index = 0; index < chunk_writes.size(); ++index) {
-    const std::span<const BlockWrite> run = chunk_writes[index];
-    const ChunkId chunk{family_id, get_chunk_index(run[0])};
-    const ChunkLookup& lookup = (*stored)[index];
-    OwnedBlocksList written;
-    if (lookup.is_overwrite) {
-      record_probe("store.own_layer_overwritten");
-      std::ranges::transform(lookup.entries, std::back_inserter(written), decode_owned_blocks);
+  appends.reserve(kWritesPerLookupGroup);
+  for (size_t index = 0; index < chunks.size(); ++index) {
+    const ChunkId chunk = chunks[index].front().chunk;
+    if (const std::optional<EntryVector>& entries = (*stored)[index]) {
+      update_chunk(chunk, *entries, chunks[index]);
     } else {
-      written = update_chunk(chunk, lookup.entries, {.volume_id = volume_id, .writes = run});
+      record_probe("store.own_layer_overwritten");
     }
-    for (const OwnedBlocks& blocks : written) add_slot_writes(chunk, blocks, run, appends);
+    for (const ChunkChange& change : chunks[index]) {
+      for (const OwnedBlocks& blocks : change.written_blocks) {
+        add_slot_writes(chunk, blocks, change.writes, appends);
+      }
+    }
     if (update_cost_ >= kMaxUnchargedCost) co_await reserve_update_time();
   }
   co_await reserve_update_time();

@@ -79,18 +79,19 @@ class BlockMapWriter {
   }
 
  private:
+  // What one volume changes in one chunk. All changes to a chunk are applied together, because an
+  // update takes a pass over the versions of all the family's volumes.
   struct ChunkChange {
-    VolumeId volume_id = 0;  // 0 in a sweep.
+    ChunkId chunk;
+    VolumeId volume_id = 0;
     BlockMask zeroed_mask = 0;
     std::span<const BlockWrite> writes;
+    OwnedBlocksList written_blocks;  // The result: the slots of writes.
   };
 
-  // The result of reading what a chunk's writes need from the ownership tree.
-  struct ChunkLookup {
-    EntryVector entries;
-    // The entries are only those of the volume's layer, which has all of the written blocks.
-    bool is_overwrite = false;
-  };
+  static BlockMask get_write_mask(std::span<const BlockWrite> writes);
+  // Sorts changes, and returns those of each chunk.
+  static std::vector<std::span<ChunkChange>> group_by_chunk(std::vector<ChunkChange>& changes);
 
   VolumeFamily& get_mutable_family(FamilyId family_id);
   FamilyId get_or_create_family(VolumeId volume_id);
@@ -100,20 +101,27 @@ class BlockMapWriter {
     return owners_.get_state().find_detach_serial(keys) != 0;
   }
   void apply_volume_operation(VolumeOperation operation);
+  Task<Status> zero_short_ranges(std::span<const BlockRange> ranges);
   // Returns the suffix of range that exceeds the budget.
   Task<Result<BlockInterval>> zero_within_budget(BlockRange range);
   // Zeroes a range in which a chunk without attached entries can still have data. Returns the
   // suffix of range that is left to a sweep.
   Task<Result<BlockInterval>> zero_each_chunk(BlockRange range);
-  // All of writes are to one volume.
-  Task<Status> write_volume_blocks(std::span<const BlockWrite> writes);
-  Task<Result<ChunkLookup>> look_up_chunk(ChunkId chunk, std::span<const BlockWrite> writes);
+  // Each element has the changes of one chunk.
+  Task<Status> write_chunks(std::span<const std::span<ChunkChange>> chunks);
+  // Returns the chunk's entries. If the volumes' own layers have all of the written blocks, it sets
+  // written_blocks and returns nullopt instead.
+  Task<Result<std::optional<EntryVector>>> look_up_chunk(std::span<ChunkChange> changes);
+  // Returns whether the volume's own layer has all of the written blocks, and sets written_blocks.
+  Task<Result<bool>> find_own_blocks(ChunkChange& change);
   // Adds the writes in written.mask to appends, or records them as destroyed.
   void add_slot_writes(ChunkId chunk, OwnedBlocks written, std::span<const BlockWrite> writes,
                        std::vector<BlockAppend>& appends);
   Task<Status> run_sweep_step(FamilyId family_id);
-  // `stored` is all of the chunk's attached entries. Returns the slots of change.writes.
-  OwnedBlocksList update_chunk(ChunkId chunk, EntrySpan stored, const ChunkChange& change);
+  // `stored` is all of the chunk's attached entries. changes are of distinct volumes. A sweep has
+  // none.
+  void update_chunk(ChunkId chunk, EntrySpan stored, std::span<ChunkChange> changes);
+  void zero_chunk(ChunkId chunk, EntrySpan stored, VolumeId volume_id, BlockInterval interval);
   // reserved_blocks keep their location entries even if no layer owns them afterwards.
   void store_versions(ChunkId chunk, const OwnedBlocksList& before, const OwnedBlocksList& after,
                       const OwnedBlocksList& reserved_blocks);

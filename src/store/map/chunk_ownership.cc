@@ -1,5 +1,6 @@
 #include "store/map/chunk_ownership.h"
 
+#include <array>
 #include <ranges>
 
 #include "base/test_hooks.h"
@@ -80,12 +81,14 @@ ChunkOwnership::Version ChunkOwnership::make_version(OwnedBlocks blocks) const {
   return {blocks, family_.get_position(blocks.layer_id).order};
 }
 
-void ChunkOwnership::sort_versions() {
+void ChunkOwnership::sort_versions(size_t sorted_count) {
   const auto get_key = [](const Version& version) { return version.get_sort_key(); };
   // Layer IDs usually ascend along a chain of snapshots, so the entries are in order already.
   if (std::ranges::adjacent_find(versions_, std::greater_equal(), get_key) == versions_.end())
     return;
-  std::ranges::stable_sort(versions_, {}, get_key);
+  auto* const middle = versions_.begin() + sorted_count;
+  std::ranges::sort(middle, versions_.end(), {}, get_key);
+  std::ranges::inplace_merge(versions_, middle, {}, get_key);
   size_t last_index = 0;
   for (size_t index = 1; index < versions_.size(); ++index) {
     if (get_key(versions_[index]) == get_key(versions_[last_index])) {
@@ -101,18 +104,6 @@ ChunkOwnership::VersionSpan ChunkOwnership::get_layer_versions(LayerId layer_id)
   const uint16_t order = family_.get_position(layer_id).order;
   const auto found = std::ranges::equal_range(versions_, order, {}, &Version::order);
   return {found.begin(), found.end()};
-}
-
-void ChunkOwnership::add_blocks(OwnedBlocks blocks) {
-  if (blocks.mask == 0) return;
-  const Version version = make_version(blocks);
-  auto* position =
-      std::ranges::lower_bound(versions_, version.get_sort_key(), {}, &Version::get_sort_key);
-  if (position != versions_.end() && position->get_sort_key() == version.get_sort_key()) {
-    position->mask |= blocks.mask;
-  } else {
-    versions_.insert(position, version);
-  }
 }
 
 void ChunkOwnership::remove_blocks(LayerId layer_id, BlockMask mask) {
@@ -186,18 +177,22 @@ OwnedBlocksList ChunkOwnership::get_all_versions() const {
   return list;
 }
 
-OwnedBlocksList ChunkOwnership::update(LayerId volume_layer_id, BlockMask zeroed_mask,
-                                       BlockMask written_mask,
-                                       const SlotReservations& reservations) {
+void ChunkOwnership::update(std::span<LayerUpdate> updates, const SlotReservations& reservations) {
   // Written blocks are holes at first, so that they can reuse the slots of what they replace.
-  remove_blocks(volume_layer_id, zeroed_mask | written_mask);
-  add_blocks({volume_layer_id, kHoleSlot, zeroed_mask | written_mask});
+  for (const LayerUpdate& update : updates) {
+    remove_blocks(update.layer_id, update.zeroed_mask | update.written_mask);
+  }
+  const size_t sorted_count = versions_.size();
+  for (const LayerUpdate& update : updates) {
+    const BlockMask mask = update.zeroed_mask | update.written_mask;
+    if (mask != 0) versions_.push_back(make_version({update.layer_id, kHoleSlot, mask}));
+  }
+  sort_versions(sorted_count);
   drop_unread_versions();
   move_to_merge_targets();
-  remove_blocks(volume_layer_id, written_mask);
-  OwnedBlocksList written = allocate_slots(volume_layer_id, written_mask, reservations);
+  for (const LayerUpdate& update : updates) remove_blocks(update.layer_id, update.written_mask);
+  allocate_slots(updates, reservations);
   drop_redundant_holes();
-  return written;
 }
 
 void ChunkOwnership::drop_unread_versions() {
@@ -240,26 +235,37 @@ void ChunkOwnership::move_to_merge_targets() {
   if (has_moved) sort_versions();
 }
 
-OwnedBlocksList ChunkOwnership::allocate_slots(LayerId layer_id, BlockMask mask,
-                                               const SlotReservations& reservations) {
-  if (mask == 0) return {};
-  // Each version and each reservation takes one slot, so one of these is free for every block.
-  absl::InlinedVector<BlockMask, 8> used_masks(versions_.size() + reservations.blocks.size() + 1);
+void ChunkOwnership::allocate_slots(std::span<LayerUpdate> updates,
+                                    const SlotReservations& reservations) {
+  if (std::ranges::all_of(updates, std::logical_not(), &LayerUpdate::written_mask)) return;
+  // Each version and each reservation takes one slot, so every block has one of these per update.
+  absl::InlinedVector<BlockMask, 8> used_masks(versions_.size() + reservations.blocks.size() +
+                                               updates.size());
   const auto mark_used = [&](const OwnedBlocks& blocks) {
     const size_t index = size_t{blocks.slot} - reservations.first_free_slot;
     if (index < used_masks.size()) used_masks[index] |= blocks.mask;
   };
   std::ranges::for_each(versions_, mark_used);
   std::ranges::for_each(reservations.blocks, mark_used);
-  OwnedBlocksList allocated;
-  for (size_t index = 0; mask != 0; mask &= used_masks[index++]) {
-    if ((mask & ~used_masks[index]) == 0) continue;
-    const size_t slot = reservations.first_free_slot + index;
-    PAIRSTORE_CHECK(slot < kUnresolvedSlot);
-    allocated.push_back({layer_id, static_cast<Slot>(slot), mask & ~used_masks[index]});
-    add_blocks(allocated.back());
+  std::array<uint32_t, kBlocksPerChunk> next_indexes{};  // The block's lower slots are taken.
+  const size_t sorted_count = versions_.size();
+  for (LayerUpdate& update : updates) {
+    OwnedBlocksList& written = update.written_blocks;
+    for_each_bit(update.written_mask, [&](uint32_t bit_index) {
+      const BlockMask bit = get_block_bit(bit_index);
+      uint32_t& index = next_indexes.at(bit_index);
+      while ((used_masks[index] & bit) != 0) ++index;
+      const size_t slot = reservations.first_free_slot + index++;
+      PAIRSTORE_CHECK(slot < kUnresolvedSlot);
+      auto* blocks = std::ranges::lower_bound(written, slot, {}, &OwnedBlocks::slot);
+      if (blocks == written.end() || blocks->slot != slot) {
+        blocks = written.insert(blocks, {update.layer_id, static_cast<Slot>(slot), 0});
+      }
+      blocks->mask |= bit;
+    });
+    for (const OwnedBlocks& blocks : written) versions_.push_back(make_version(blocks));
   }
-  return allocated;
+  sort_versions(sorted_count);
 }
 
 void ChunkOwnership::drop_redundant_holes() {

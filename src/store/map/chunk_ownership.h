@@ -37,6 +37,14 @@ struct SlotReservations {
   OwnedBlocksList blocks;  // Their layer IDs are ignored.
 };
 
+// One volume's change to a chunk.
+struct LayerUpdate {
+  LayerId layer_id = kNoLayer;
+  BlockMask zeroed_mask = 0;
+  BlockMask written_mask = 0;
+  OwnedBlocksList written_blocks;  // Set by ChunkOwnership::update(): the slots of written_mask.
+};
+
 // Every version that a family stores of the blocks of one chunk. All the rules of sharing are here,
 // and each takes one pass over the versions. The family's layers must not be added or removed
 // during the object's lifetime.
@@ -65,11 +73,9 @@ class ChunkOwnership {
   // In the order of their ownership keys.
   [[nodiscard]] OwnedBlocksList get_all_versions() const;
 
-  // Replaces blocks of a volume, drops the versions that no volume reads, and moves the others to
-  // their layers' merge targets. Returns the slots of written_mask. With two empty masks,
-  // volume_layer_id is ignored.
-  OwnedBlocksList update(LayerId volume_layer_id, BlockMask zeroed_mask, BlockMask written_mask,
-                         const SlotReservations& reservations = {});
+  // Replaces blocks of any number of distinct volumes, drops the versions that no volume reads, and
+  // moves the others to their layers' merge targets.
+  void update(std::span<LayerUpdate> updates, const SlotReservations& reservations = {});
 
  private:
   struct Version : OwnedBlocks {
@@ -84,14 +90,13 @@ class ChunkOwnership {
     return family_.get_position(version.layer_id);
   }
   // Restores the order of versions_, and combines the versions of equal layer and slot.
-  void sort_versions();
+  // The first sorted_count are in order.
+  void sort_versions(size_t sorted_count = 0);
   VersionSpan get_layer_versions(LayerId layer_id);
-  void add_blocks(OwnedBlocks blocks);
   void remove_blocks(LayerId layer_id, BlockMask mask);
   void drop_unread_versions();
   void move_to_merge_targets();
-  OwnedBlocksList allocate_slots(LayerId layer_id, BlockMask mask,
-                                 const SlotReservations& reservations);
+  void allocate_slots(std::span<LayerUpdate> updates, const SlotReservations& reservations);
   void drop_redundant_holes();
 
   const VolumeFamily& family_;

@@ -1,4 +1,5 @@
-// The part of BlockMapWriter that applies one change to the ownership entries of one chunk.
+// The part of BlockMapWriter that applies the changes of any number of volumes to the ownership
+// entries of one chunk.
 #include "base/test_hooks.h"
 #include "store/map/block_map_writer.h"
 
@@ -20,6 +21,23 @@ void update_all_mapped_blocks(VolumeFamily& family, const ChunkOwnership& before
   for (size_t index = 0; index < family.get_volume_layers().size(); ++index) {
     difference += differences[index];
     if (difference != 0) family.add_mapped_blocks(family.get_volume_layers()[index], difference);
+  }
+}
+
+void update_mapped_blocks(VolumeFamily& family, const ChunkView& previous_view,
+                          const LayerUpdate& update) {
+  const BlockMask previous_mask = previous_view.get_data_mask();
+  const BlockMask mask = (previous_mask & ~update.zeroed_mask) | update.written_mask;
+  family.add_mapped_blocks(update.layer_id, std::popcount(mask) - std::popcount(previous_mask));
+}
+
+// Keeps new versions out of the slots from which partial writes inherit sectors.
+void reserve_bases(std::span<const BlockWrite> writes, const ChunkView& previous_view,
+                   SlotReservations& reservations) {
+  for (const BlockWrite& write : writes) {
+    if (write.inherited_sectors == 0) continue;
+    reservations.blocks.push_back(
+        {kNoLayer, previous_view.get_slot(write.block_index), get_block_bit(write.block_index)});
   }
 }
 
@@ -47,48 +65,53 @@ void visit_changed_versions(const OwnedBlocksList& before, const OwnedBlocksList
 
 }  // namespace
 
-OwnedBlocksList BlockMapWriter::update_chunk(ChunkId chunk, EntrySpan stored,
-                                             const ChunkChange& change) {
+void BlockMapWriter::update_chunk(ChunkId chunk, EntrySpan stored, std::span<ChunkChange> changes) {
+  record_probe("store.chunk_updated");
   VolumeFamily& family = get_mutable_family(chunk.family_id);
   const uint32_t min_birth = owners_.get_state().find_detach_serial(chunk.get_key_range());
   if (min_birth != 0) family.require_recount();
-  LayerId layer_id = kNoLayer;
-  if (change.volume_id != 0) {
-    layer_id = family.renew_volume_layer(change.volume_id, min_birth);
+  absl::InlinedVector<LayerUpdate, 1> updates;
+  for (const ChunkChange& change : changes) {
+    updates.emplace_back(family.renew_volume_layer(change.volume_id, min_birth), change.zeroed_mask,
+                         get_write_mask(change.writes));
     changed_chunks_.push_back({change.volume_id, chunk.chunk_index, chunk.chunk_index + 1});
   }
   const ChunkOwnership before(family, stored, min_birth);
   ChunkOwnership after = before;
   const bool has_deferred_holes = after.add_deferred_holes(chunk.chunk_index);
   state_.partial_blocks.resolve_bases(chunk, after);
-  const ChunkView previous_view = layer_id == kNoLayer ? ChunkView() : after.get_view(layer_id);
 
+  // Each view takes a pass over the versions, and counting for all volumes one over the volumes.
+  const bool counts_all_volumes =
+      has_deferred_holes ||
+      (changes.size() > 1 && changes.size() * stored.size() > family.get_volume_layers().size());
   SlotReservations reservations{min_birth == 0 ? Slot{0} : state_.detached_slot_limit,
                                 state_.partial_blocks.list_reserved_slots(chunk)};
-  BlockMask written_mask = 0;
-  for (const BlockWrite& write : change.writes) {
-    written_mask |= get_block_bit(write.block_index);
-    if (write.inherited_sectors == 0) continue;
-    reservations.blocks.push_back(
-        {kNoLayer, previous_view.get_slot(write.block_index), get_block_bit(write.block_index)});
+  absl::InlinedVector<ChunkView, 1> previous_views(changes.size());
+  for (size_t index = 0; index < changes.size(); ++index) {
+    const std::span<const BlockWrite> writes = changes[index].writes;
+    if (counts_all_volumes && std::ranges::none_of(writes, is_partial_write)) continue;
+    previous_views[index] = after.get_view(updates[index].layer_id);
+    reserve_bases(writes, previous_views[index], reservations);
   }
-  OwnedBlocksList written = after.update(layer_id, change.zeroed_mask, written_mask, reservations);
+  after.update(updates, reservations);
 
-  if (has_deferred_holes) {
+  if (counts_all_volumes) {
     update_all_mapped_blocks(family, before, after);
     update_cost_ += kVersionUpdateCost * (family.get_volume_layers().size() / 8);
-  } else if (layer_id != kNoLayer) {
-    const BlockMask previous_mask = previous_view.get_data_mask();
-    const BlockMask mask = (previous_mask & ~change.zeroed_mask) | written_mask;
-    family.add_mapped_blocks(layer_id, std::popcount(mask) - std::popcount(previous_mask));
   }
   store_versions(chunk, before.get_all_versions(), after.get_all_versions(), reservations.blocks);
-  record_partial_writes(chunk, written, change.writes, previous_view, min_birth);
-  for (const OwnedBlocks& blocks : written) {
-    state_.slot_limit = std::max<Slot>(state_.slot_limit, blocks.slot + 1);
+  for (size_t index = 0; index < changes.size(); ++index) {
+    LayerUpdate& update = updates[index];
+    if (!counts_all_volumes) update_mapped_blocks(family, previous_views[index], update);
+    record_partial_writes(chunk, update.written_blocks, changes[index].writes,
+                          previous_views[index], min_birth);
+    for (const OwnedBlocks& blocks : update.written_blocks) {
+      state_.slot_limit = std::max<Slot>(state_.slot_limit, blocks.slot + 1);
+    }
+    changes[index].written_blocks = std::move(update.written_blocks);
   }
-  update_cost_ += kVersionUpdateCost * (stored.size() + 4);
-  return written;
+  update_cost_ += kVersionUpdateCost * (stored.size() + (4 * std::max<size_t>(changes.size(), 1)));
 }
 
 void BlockMapWriter::record_partial_writes(ChunkId chunk, const OwnedBlocksList& written,

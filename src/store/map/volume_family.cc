@@ -76,11 +76,13 @@ void VolumeFamily::delete_volume(VolumeId volume_id) {
   update_derived_state();
 }
 
-void VolumeFamily::defer_zeroing(VolumeId volume_id, std::vector<BlockInterval> ranges) {
-  const LayerId parent_id = get_volume_layer_id(volume_id);
-  layers_.at(parent_id).volume_id = 0;
-  const LayerId layer_id = add_layer(parent_id, volume_id);
-  layers_.at(layer_id).zeroed_ranges = std::move(ranges);
+void VolumeFamily::defer_zeroing(IntervalsByVolume ranges) {
+  for (auto& [volume_id, intervals] : ranges) {
+    const LayerId parent_id = get_volume_layer_id(volume_id);
+    layers_.at(parent_id).volume_id = 0;
+    const LayerId layer_id = add_layer(parent_id, volume_id);
+    layers_.at(layer_id).zeroed_ranges = std::move(intervals);
+  }
   start_sweep();
   update_derived_state();
 }
@@ -110,11 +112,8 @@ void VolumeFamily::finish_recount(std::span<const int64_t> block_counts) {
 }
 
 LayerId VolumeFamily::add_layer(LayerId parent_id, VolumeId volume_id) {
-  LayerId layer_id = 1;
-  for (const auto& [used_id, layer] : layers_) {
-    if (used_id != layer_id) break;
-    ++layer_id;
-  }
+  while (layers_.contains(min_free_layer_id_)) ++min_free_layer_id_;
+  const LayerId layer_id = min_free_layer_id_;
   PAIRSTORE_CHECK(layer_id < std::numeric_limits<LayerId>::max());
   const uint64_t mapped_blocks = parent_id == kNoLayer ? 0 : get_layer(parent_id).mapped_blocks;
   layers_.emplace(layer_id, Layer{.parent_id = parent_id,
@@ -156,7 +155,10 @@ void VolumeFamily::remove_unused_layers() {
       parent_id = get_layer(parent_id).parent_id;
     }
   }
-  absl::erase_if(layers_, [](const auto& entry) { return is_unused(entry.second); });
+  absl::erase_if(layers_, [this](const auto& entry) {
+    if (is_unused(entry.second)) min_free_layer_id_ = std::min(min_free_layer_id_, entry.first);
+    return is_unused(entry.second);
+  });
 }
 
 void VolumeFamily::update_derived_state() {
@@ -175,6 +177,8 @@ void VolumeFamily::update_derived_state() {
     LayerPosition& position = positions_[layer_id];
     position.order = next_order++;
     position.order_end = next_order;
+    position.ancestor_count =
+        layer.parent_id == kNoLayer ? 0 : positions_[layer.parent_id].ancestor_count + 1;
     position.merge_target_id = layer_id;
     position.birth = layer.birth;
     position.root_birth =

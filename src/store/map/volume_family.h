@@ -21,6 +21,8 @@ struct BlockInterval {
   uint64_t end = 0;
 };
 
+using IntervalsByVolume = absl::btree_map<VolumeId, std::vector<BlockInterval>>;
+
 // A half-open range of indexes in VolumeFamily::get_volume_layers().
 struct VolumeInterval {
   uint32_t begin = 0;
@@ -51,6 +53,7 @@ struct LayerPosition {
   // The layer's index in depth-first pre-order, and the index after that of its last descendant.
   uint16_t order = 0;
   uint16_t order_end = 0;
+  uint16_t ancestor_count = 0;
   // The deepest layer with the same readers. Entries move there when their chunk is next updated.
   LayerId merge_target_id = kNoLayer;
   VolumeInterval readers;  // The volumes of this layer and of its descendants.
@@ -98,8 +101,8 @@ class VolumeFamily {
   // source_id is in the family. target_id is not.
   void copy_volume(VolumeId target_id, VolumeId source_id);
   void delete_volume(VolumeId volume_id);
-  // Zeroes sorted ranges without touching the ownership tree, and starts a sweep.
-  void defer_zeroing(VolumeId volume_id, std::vector<BlockInterval> ranges);
+  // Zeroes sorted ranges of volumes without touching the ownership tree, and starts a sweep.
+  void defer_zeroing(IntervalsByVolume ranges);
 
   void add_entry_count(LayerId layer_id, int64_t difference);
   void add_mapped_blocks(LayerId layer_id, int64_t difference);
@@ -126,6 +129,7 @@ class VolumeFamily {
   std::optional<uint64_t> used_blocks_ = 0;
   bool needs_recount_ = false;
   uint32_t birth_ = 0;
+  LayerId min_free_layer_id_ = 1;         // All lower IDs are in use.
   std::vector<LayerPosition> positions_;  // By layer ID.
   absl::flat_hash_map<VolumeId, LayerId> layer_ids_by_volume_;
   std::vector<LayerId> volume_layers_;

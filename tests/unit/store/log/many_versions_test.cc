@@ -71,5 +71,65 @@ TEST_F(ManyVersionsTest, ConsecutiveSnapshotsAreComparedByTheirOwnLayers) {
               testing::ElementsAre(testing::FieldsAre(202, 202 % 8, 1)));
 }
 
+// Many clones of volume 1, whose versions fill about 50 leaves once each has written the chunk.
+class ManyClonesTest : public LogStoreFixture {
+ protected:
+  static constexpr VolumeId kLastCloneId = 401;
+
+  ManyClonesTest() : LogStoreFixture(1, {.max_leaf_entries = 12, .max_children = 4}) {
+    commit_changes({.written_blocks = list_blocks({1, 0, 4})});
+    Changes changes;
+    for (VolumeId clone_id = 2; clone_id <= kLastCloneId; ++clone_id) {
+      changes.volume_operations.push_back({clone_id, 1});
+    }
+    commit_changes(changes);
+  }
+
+  // Each clone zeroes a range if it has one, and writes block 0.
+  static Changes make_clone_changes(uint64_t zeroed_block_count) {
+    Changes changes;
+    for (VolumeId clone_id = 2; clone_id <= kLastCloneId; ++clone_id) {
+      if (zeroed_block_count > 0)
+        changes.zeroed_ranges.push_back({clone_id, 1, zeroed_block_count});
+      changes.written_blocks.emplace(clone_id, 0);
+    }
+    return changes;
+  }
+};
+
+TEST_F(ManyClonesTest, OneCheckpointScansAChunkOnceForAllItsWritersAndOnceForAllItsTrims) {
+  commit_changes(make_clone_changes(0));
+  cluster_.settings.store.map_cache_size = 1;
+  reopen_store();
+  Changes changes = make_clone_changes(1);
+  for (VolumeId clone_id = 2; clone_id <= kLastCloneId; ++clone_id) {
+    changes.written_blocks.emplace(clone_id, 2);
+  }
+  const uint64_t initial_count = disks_.get_counters().read_count;
+  commit_changes(changes);
+  // A scan for each clone would read over 100 pages per clone.
+  EXPECT_LT(disks_.get_counters().read_count - initial_count, 5 * kLastCloneId);
+  cluster_.settings.store.map_cache_size = 0;
+  reopen_store();
+  expect_consistent_store();
+}
+
+TEST_F(ManyClonesTest, LongTrimsOfAllClonesKeepTheirLaterWrites) {
+  commit_changes(make_clone_changes(0));
+  commit_changes(make_clone_changes(1000));
+  expect_model_contents();
+  expect_consistent_store();
+}
+
+TEST_F(ManyClonesTest, AReadSkipsTheVersionsOfOtherClones) {
+  commit_changes(make_clone_changes(0));
+  cluster_.settings.store.map_cache_size = 1;
+  cluster_.settings.store.read_cache_size = 0;
+  reopen_store();
+  const uint64_t initial_count = disks_.get_counters().read_count;
+  ASSERT_TRUE(read_range({200, 1, 1}));
+  EXPECT_LT(disks_.get_counters().read_count - initial_count, 30);
+}
+
 }  // namespace
 }  // namespace pairstore
