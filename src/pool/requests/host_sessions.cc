@@ -63,7 +63,7 @@ void HostSessions::open_session(const RequestContext& context, ByteSpan payload)
   }
   proto::SessionGrant grant;
   grant.set_client_id(sessions_.find_client(*request));
-  grant.set_accepts_identity(true);
+  grant.set_accepts_identity(request->has_identity());
   record_activity(grant.client_id());
   replies_.send_read_reply(context, view_as_bytes(grant.SerializeAsString()),
                            state_.get_ring().get_head().offset);
