@@ -31,6 +31,9 @@ These waits include the 1 s of `detection.peer_timeout`. The takeover itself tak
   stuck operation. Writes that `dev throttle` delays get notices too.
 - **The journal admits only what it has recently committed** (`CommitWindow`). Records commit in order, so
   a database's write waited behind everything that the streams had journaled.
+- **Small writes may exceed that window by 256 KiB.** Otherwise a database's write waited for one stream write to commit,
+  and then committed with the next. At 12 MiB/s with `journal.sync`, its writes per minute rose from 180 to 189
+  (12 seeds) to 217 to 226 (7 seeds).
 - **Pacing charges a large write its real cost.** Its limit of 50 ms per request admitted 20 MB/s of 1 MiB
   writes whatever the disks drained.
 

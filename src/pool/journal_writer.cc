@@ -44,9 +44,17 @@ uint64_t JournalWriter::get_available_bytes() const {
 }
 
 bool JournalWriter::has_space(uint64_t payload_size) const {
-  return ring_.get_append_size(payload_size) <= get_available_bytes() &&
+  return ring_.get_append_size(payload_size) <= get_available_bytes();
+}
+
+bool JournalWriter::has_generation_for(const proto::Command& command) const {
+  return !needs_boundary(command) ||
          state_.get_generations().size() <
              (ring_.get_used_bytes() / generation_size_) + kMaxExtraGenerationCount;
+}
+
+bool JournalWriter::needs_boundary(const proto::Command& command) const {
+  return state_.is_volume_operation(command) && state_.get_generations().back().index.has_data();
 }
 
 Status JournalWriter::append_record(RecordHeader header,
@@ -76,10 +84,7 @@ Status JournalWriter::append_command(RecordHeader header, const proto::JournalCo
   }
   begin_lifetime();
   begin_typed_writers();
-  if (state_.is_volume_operation(command.host_command()) &&
-      state_.get_generations().back().index.has_data()) {
-    seal_generation();
-  }
+  if (needs_boundary(command.host_command())) seal_generation();
   return append_encoded_command(header, encoding);
 }
 

@@ -17,6 +17,9 @@ class JournalWriter {
   // If false, a sealed generation exists, whose checkpoint will free space.
   [[nodiscard]] bool has_space(uint64_t payload_size) const;
 
+  // False if the command would end a generation early, and too many of those await a checkpoint.
+  [[nodiscard]] bool has_generation_for(const proto::Command& command) const;
+
   [[nodiscard]] bool has_feature_level(FeatureLevel level) const {
     return replication_.get_pool_feature_level() >= level;
   }
@@ -33,6 +36,7 @@ class JournalWriter {
   void seal_generation();
 
  private:
+  [[nodiscard]] bool needs_boundary(const proto::Command& command) const;
   // Does nothing below feature level 3, or if the pool has typed writers already.
   void begin_typed_writers();
   Status append_encoded_command(RecordHeader header, const std::string& encoding);

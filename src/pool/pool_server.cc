@@ -24,6 +24,7 @@ PoolServer::PoolServer(Dependencies dependencies)
       space_({.clock = dependencies.clock,
               .pool = dependencies.pool,
               .state = dependencies.state,
+              .writer = writer_,
               .store = dependencies.store,
               .checkpointer = checkpointer_,
               .on_lookup = [this] { admission_.schedule_admission(); }}),

@@ -5,7 +5,14 @@
 
 namespace pairstore {
 
-inline constexpr uint32_t kMoveProtocolVersion = 2;
+inline constexpr uint32_t kMoveProtocolVersion = 3;
+// From this version on, a mover can copy volumes without temporary snapshots.
+inline constexpr uint32_t kLiveCopyProtocolVersion = 3;
+
+// For a start_round command.
+inline bool takes_snapshots(const proto::MoveExport& move, const proto::MoveCommand& command) {
+  return !move.is_live_copy() || command.protocol_version() < kLiveCopyProtocolVersion;
+}
 
 inline bool has_ended(const proto::MoveExport& move) {
   return move.state() == proto::MoveExport::FINISHED ||

@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "protocol/pool_state.pb.h"
 #include "protocol/volume_rules.h"
+#include "runtime/condition.h"
 
 namespace pairstore {
 namespace {
@@ -13,11 +14,16 @@ namespace {
 using proto::MoveImage;
 using proto::MoveItem;
 
-bool is_volume(const MoveImage& image) { return image.item().kind() == MoveItem::VOLUME; }
+constexpr Duration kReclaimPollInterval = std::chrono::milliseconds(250);
+constexpr Duration kMaxWaitWithoutReclaim = std::chrono::seconds(5);
 
-bool is_complete(const MoveImage& image) {
-  return image.copied_offset() == image.item().size_bytes();
+bool is_live_round(const proto::MoveQueryResult& listing) {
+  return std::ranges::none_of(listing.items(), [](const MoveItem& item) {
+    return item.kind() == MoveItem::TEMPORARY_SNAPSHOT;
+  });
 }
+
+bool is_volume(const MoveImage& image) { return image.item().kind() == MoveItem::VOLUME; }
 
 // Returns the latest earlier snapshot of the item's volume or else of its lineage, or 0. A larger
 // base would leave data beyond the item's end.
@@ -45,7 +51,7 @@ ImageMap plan_images(const proto::MoveQueryResult& listing, const ImageMap& exis
     MoveImage image;
     const auto existing = existing_images.find(item.id());
     if (existing != existing_images.end() && item.kind() != MoveItem::VOLUME &&
-        (is_complete(existing->second) || existing->second.base_item_id() == 0 ||
+        (is_image_complete(existing->second) || existing->second.base_item_id() == 0 ||
          images.contains(existing->second.base_item_id()))) {
       image = existing->second;
     } else {
@@ -54,28 +60,15 @@ ImageMap plan_images(const proto::MoveQueryResult& listing, const ImageMap& exis
     *image.mutable_item() = item;
     images[item.id()] = std::move(image);
   }
+  const bool is_live = is_live_round(listing);
   for (auto& [item_id, image] : images) {
     if (!is_volume(image)) continue;
-    // This round's temporary snapshot, which has the highest ID. The write log has the rest.
+    // Unless the round is live, this is its temporary snapshot, which has the highest ID, and the
+    // write log has the rest.
     image.set_base_item_id(choose_base(images, image.item()));
-    image.set_copied_offset(image.item().size_bytes());
+    if (!is_live) image.set_copied_offset(image.item().size_bytes());
   }
   return images;
-}
-
-Task<Result<proto::MoveQueryResult>> find_changes(MoveContext& context, const MoveImage& image,
-                                                  uint64_t offset) {
-  proto::MoveQuery query;
-  query.mutable_find_changes()->set_item_id(image.item().id());
-  query.mutable_find_changes()->set_base_id(image.base_item_id());
-  query.mutable_find_changes()->set_offset(offset);
-  return context.source.send_query(query);
-}
-
-ChangeSet collect_changes(const proto::MoveQueryResult& result) {
-  ChangeSet changes;
-  for (const proto::VolumeChanges& entry : result.changes()) changes.add_changes(entry);
-  return changes;
 }
 
 // Returns the space that the reserved volumes need beyond the copy. Once the temporary snapshot
@@ -91,16 +84,39 @@ uint64_t count_promised_bytes(const ImageMap& images,
         !volume.limits().is_reserved()) {
       continue;
     }
-    const auto base = copy_sizes.find(image.base_item_id());
-    const bool is_reusable = base != copy_sizes.end() && clone_counts[base->first] == 1;
-    promised_bytes += align_up(volume.size_bytes(), kBlockSize) - (is_reusable ? base->second : 0);
+    const bool is_live = !is_image_complete(image);
+    const auto copy = copy_sizes.find(is_live ? image.item().id() : image.base_item_id());
+    const bool is_reusable =
+        copy != copy_sizes.end() && (is_live || clone_counts[copy->first] == 1);
+    promised_bytes += align_up(volume.size_bytes(), kBlockSize) - (is_reusable ? copy->second : 0);
   }
   return promised_bytes;
 }
 
+// Waits while the destination frees the deleted images of an earlier round, until it has enough.
+Task<Result<uint64_t>> read_free_bytes(MoveContext& context, uint64_t required_bytes,
+                                       bool has_earlier_images) {
+  uint64_t free_bytes = 0;
+  for (TimePoint gain_time = context.clock.get_time();;) {
+    const auto listing = co_await context.destination.send_query(make_list_moves_query());
+    if (!listing) co_return forward_error(listing);
+    if (std::exchange(free_bytes, listing->free_bytes()) < listing->free_bytes()) {
+      gain_time = context.clock.get_time();
+    }
+    if (free_bytes >= required_bytes || !has_earlier_images ||
+        context.clock.get_time() - gain_time > kMaxWaitWithoutReclaim) {
+      co_return free_bytes;
+    }
+    const auto checkpointed = co_await context.destination.read_checkpointed_state();
+    if (!checkpointed) co_return forward_error(checkpointed);
+    co_await sleep_for(context.clock, kReclaimPollInterval);
+  }
+}
+
 // Sets the total of the progress, and reserves it in the destination, so that neither other moves
 // nor the destination's hosts can take it.
-Task<Status> reserve_required_space(MoveContext& context, const ImageMap& images) {
+Task<Status> reserve_required_space(MoveContext& context, const ImageMap& images,
+                                    bool has_earlier_images) {
   std::map<VolumeId, uint64_t> copy_sizes;  // By item ID.
   uint64_t required_bytes = 0;
   for (const MoveImage& image : std::views::values(images)) {
@@ -115,35 +131,23 @@ Task<Status> reserve_required_space(MoveContext& context, const ImageMap& images
   }
   context.progress.set_total_bytes(context.progress.copied_bytes() + required_bytes);
   required_bytes += count_promised_bytes(images, copy_sizes);
-  const auto listing = co_await context.destination.send_query(make_list_moves_query());
-  if (!listing) co_return forward_error(listing);
-  if (required_bytes > listing->free_bytes()) {
+  const auto free_bytes = co_await read_free_bytes(context, required_bytes, has_earlier_images);
+  if (!free_bytes) co_return forward_error(free_bytes);
+  if (required_bytes > *free_bytes) {
     co_return make_error(ErrorCode::kNoSpace,
                          "pool {} has {} bytes free, and the move needs {} more; free space there "
                          "or choose another destination",
-                         context.move.destination.get_pool().name, listing->free_bytes(),
-                         required_bytes - listing->free_bytes());
+                         context.move.destination.get_pool().name, *free_bytes,
+                         required_bytes - *free_bytes);
   }
   proto::MoveCommand command;
   command.set_reserve_space(required_bytes);
   co_return co_await context.destination.execute_command(command);
 }
 
-Task<Status> put_image(MoveContext& context, MoveImage& image) {
-  proto::MoveCommand command;
-  *command.mutable_put_image() = image;
-  const Status status = co_await context.destination.execute_command(command);
-  if (!status || image.volume_id() != 0) co_return status;
-  record_probe("move.image_created");
-  auto stored = co_await list_images(context.destination, image.item().id());
-  if (!stored) co_return forward_error(stored);
-  image.set_volume_id((*stored)[image.item().id()].volume_id());
-  co_return Status();
-}
-
 Task<Status> copy_image(MoveContext& context, MoveImage& image) {
   Status status = co_await put_image(context, image);
-  while (status && !is_complete(image)) {
+  while (status && !is_image_complete(image)) {
     const auto result = co_await find_changes(context, image, image.copied_offset());
     if (!result) co_return forward_error(result);
     const ChangeSet changes = collect_changes(*result);
@@ -179,14 +183,19 @@ Task<Result<ImageMap>> build_images(MoveContext& context) {
   if (listing->log_state() == proto::MoveQueryResult::INVALIDATED) {
     co_return make_error(ErrorCode::kNotFound, "the items have changed since the round started");
   }
+  if (is_live_round(*listing)) {
+    // find_changes must see every write that the log lacks.
+    const auto source = co_await context.source.read_checkpointed_state();
+    if (!source) co_return forward_error(source);
+  }
   const auto existing_images = co_await list_images(context.destination);
   if (!existing_images) co_return existing_images;
 
   ImageMap images = plan_images(*listing, *existing_images);
   Status status = co_await delete_unused_images(context, *existing_images, images);
-  if (status) status = co_await reserve_required_space(context, images);
+  if (status) status = co_await reserve_required_space(context, images, !existing_images->empty());
   for (MoveImage& image : std::views::values(images)) {
-    const bool is_current = image.volume_id() != 0 && is_complete(image) &&
+    const bool is_current = image.volume_id() != 0 && is_image_complete(image) &&
                             existing_images->at(image.item().id()).item().SerializeAsString() ==
                                 image.item().SerializeAsString();
     if (status && !is_current && !is_volume(image)) status = co_await copy_image(context, image);
@@ -207,7 +216,7 @@ std::vector<VolumeId> select_retained_snapshots(const ImageMap& images) {
       continue;
     }
     retained_ids.push_back(item_id);
-    if (is_complete(image)) names_with_base.insert(item.name());
+    if (is_image_complete(image)) names_with_base.insert(item.name());
   }
   return retained_ids;
 }
@@ -220,6 +229,37 @@ Task<Result<ImageMap>> list_images(MoveEndpoint& destination, VolumeId item_id) 
   ImageMap images;
   for (const MoveImage& image : result->images()) images[image.item().id()] = image;
   co_return images;
+}
+
+bool is_image_complete(const MoveImage& image) {
+  return image.copied_offset() == image.item().size_bytes();
+}
+
+Task<Result<proto::MoveQueryResult>> find_changes(MoveContext& context, const MoveImage& image,
+                                                  uint64_t offset) {
+  proto::MoveQuery query;
+  query.mutable_find_changes()->set_item_id(image.item().id());
+  query.mutable_find_changes()->set_base_id(image.base_item_id());
+  query.mutable_find_changes()->set_offset(offset);
+  return context.source.send_query(query);
+}
+
+ChangeSet collect_changes(const proto::MoveQueryResult& result) {
+  ChangeSet changes;
+  for (const proto::VolumeChanges& entry : result.changes()) changes.add_changes(entry);
+  return changes;
+}
+
+Task<Status> put_image(MoveContext& context, MoveImage& image) {
+  proto::MoveCommand command;
+  *command.mutable_put_image() = image;
+  const Status status = co_await context.destination.execute_command(command);
+  if (!status || image.volume_id() != 0) co_return status;
+  record_probe("move.image_created");
+  auto stored = co_await list_images(context.destination, image.item().id());
+  if (!stored) co_return forward_error(stored);
+  image.set_volume_id((*stored)[image.item().id()].volume_id());
+  co_return Status();
 }
 
 }  // namespace pairstore

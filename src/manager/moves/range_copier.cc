@@ -17,6 +17,19 @@ void RangeSet::add_ranges(const google::protobuf::RepeatedField<uint64_t>& offse
   }
 }
 
+RangeSet RangeSet::take_prefix(uint64_t max_length) {
+  RangeSet prefix;
+  while (!end_offsets_.empty() && prefix.total_length_ < max_length) {
+    const auto [begin, end] = *end_offsets_.begin();
+    const uint64_t split_offset = std::min(end, begin + max_length - prefix.total_length_);
+    end_offsets_.erase(end_offsets_.begin());
+    if (split_offset < end) end_offsets_.emplace(split_offset, end);
+    prefix.add_range(begin, split_offset);
+  }
+  total_length_ -= prefix.total_length_;
+  return prefix;
+}
+
 void RangeSet::add_range(uint64_t begin, uint64_t end) {
   auto range = end_offsets_.upper_bound(begin);
   if (range != end_offsets_.begin() && std::prev(range)->second >= begin) --range;

@@ -13,6 +13,8 @@ class RangeSet {
  public:
   // See VolumeChanges for the encoding.
   void add_ranges(const google::protobuf::RepeatedField<uint64_t>& offsets_and_lengths);
+  // Removes and returns the first max_length bytes.
+  RangeSet take_prefix(uint64_t max_length);
 
   [[nodiscard]] const auto& get_end_offsets() const { return end_offsets_; }
   [[nodiscard]] uint64_t get_total_length() const { return total_length_; }

@@ -7,6 +7,7 @@
 #include "base/test_hooks.h"
 #include "host/client/pool_client_set.h"
 #include "manager/moves/cutover.h"
+#include "manager/moves/live_copy.h"
 #include "manager/moves/move_resolution.h"
 #include "manager/moves/snapshot_groups.h"
 
@@ -140,12 +141,15 @@ class Mover {
     const Result<ImageMap> images = co_await build_images(context_);
     if (!images) co_return forward_error(images);
 
+    WriteLogCopier log_copier(context_, *images);
+    status =
+        co_await copy_live_volumes(context_, *images, log_copier, state.max_bytes_per_second());
     context_.copier.limit_rate(0);
-    Cutover cutover(context_, *images);
-    status = co_await cutover.catch_up_and_commit();
+    Cutover cutover(context_, *images, log_copier);
+    if (status) status = co_await cutover.catch_up_and_commit();
     if (status) hold_time_ = cutover.get_hold_time();
     const uint64_t round_bytes = context_.progress.copied_bytes() - initial_bytes;
-    if (cutover.has_log_overflowed() &&
+    if (log_copier.has_log_overflowed() &&
         !is_converging(std::exchange(previous_round_bytes_, round_bytes), round_bytes)) {
       context_.slow_hosts(round_bytes, context_.clock.get_time() - start_time);
     }

@@ -133,7 +133,8 @@ Result<proto::MoveQueryResult::Redirect> ExportTable::get_redirect(VolumeId volu
 bool ExportTable::accepts_command(const MoveCommand& command) {
   return command.has_begin_export() || command.has_start_round() || command.has_commit_export() ||
          command.has_finish_export() || command.has_cancel_export() ||
-         command.has_prepare_export() || command.has_revert_export();
+         command.has_prepare_export() || command.has_revert_export() ||
+         command.has_release_snapshots();
 }
 
 ExportTable::Operations ExportTable::apply_command(const MoveCommand& command) {
@@ -144,6 +145,7 @@ ExportTable::Operations ExportTable::apply_command(const MoveCommand& command) {
   }
   if (command.has_cancel_export()) return cancel_export(move, command);
   if (command.has_finish_export()) return finish_export(move, command);
+  if (command.has_release_snapshots()) return release_snapshots(*move);
   if (command.has_revert_export()) {
     if (is_in_cutover(*move)) revert_export(move, command.revert_export().reason());
     return {};
@@ -193,6 +195,9 @@ ExportTable::Operations ExportTable::start_round(MoveExport& move, const MoveCom
   if (status) status = catalog_.check_hidden_volume_count(move.volume_names_size());
   if (!status) return forward_error(status);
   move.set_round(move.round() + 1);
+  const bool is_live_copy_supported = command.protocol_version() >= kLiveCopyProtocolVersion;
+  move.set_mover_version(is_live_copy_supported ? command.protocol_version() : 0);
+  if (!takes_snapshots(move, command)) return delete_temporary_snapshots(move, {});
   std::vector<VolumeOperation> operations =
       delete_temporary_snapshots(move, command.start_round().retained_ids());
   for (const Volume* volume : list_volumes(move)) {
@@ -203,6 +208,12 @@ ExportTable::Operations ExportTable::start_round(MoveExport& move, const MoveCom
     snapshot.set_id(operations.back().target_id);
   }
   return operations;
+}
+
+ExportTable::Operations ExportTable::release_snapshots(MoveExport& move) {
+  record_probe("move.snapshots_released");
+  move.set_is_live_copy(true);
+  return delete_temporary_snapshots(move, {});
 }
 
 ExportTable::Operations ExportTable::commit_export(MoveExport& move, const MoveCommand& command) {

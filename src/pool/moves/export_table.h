@@ -44,6 +44,7 @@ class ExportTable {
 
   Operations begin_export(const proto::MoveCommand& command);
   Operations start_round(proto::MoveExport& move, const proto::MoveCommand& command);
+  Operations release_snapshots(proto::MoveExport& move);
   Operations commit_export(proto::MoveExport& move, const proto::MoveCommand& command);
   Operations finish_export(ExportHandle move, const proto::MoveCommand& command);
   Operations cancel_export(ExportHandle move, const proto::MoveCommand& command);

@@ -62,7 +62,7 @@ void AdmissionQueue::cancel_requests(uint64_t connection_id) {
 void AdmissionQueue::admit_queued_requests() {
   remove_cancelled_requests();
   apply_changed_limits();
-  fair_queue_.resume_volumes();
+  fair_queue_.resume_flows();
   admit_in_fair_order();
   release_limited_requests();
 }
@@ -183,7 +183,7 @@ void AdmissionQueue::admit_request(QueuedRequest& request, uint64_t weight) {
     return;
   }
   AdmissionResult result = AdmissionResult::kPoolMustWait;
-  if (fair_queue_.is_next(header.volume_id, request.payload.size(), weight)) {
+  if (fair_queue_.is_next(get_flow_id(header), request.payload.size(), weight)) {
     result = try_admit_request(request, /*is_arrival=*/true);
   }
   if (result == AdmissionResult::kAdmitted) {
@@ -193,7 +193,7 @@ void AdmissionQueue::admit_request(QueuedRequest& request, uint64_t weight) {
   }
   fair_queue_.push_request(request.context, std::move(request.payload), weight,
                            request.arrival_index);
-  if (result == AdmissionResult::kVolumeMustWait) fair_queue_.suspend_volume(header.volume_id);
+  if (result == AdmissionResult::kFlowMustWait) fair_queue_.suspend_flow(get_flow_id(header));
 }
 
 void AdmissionQueue::admit_in_fair_order() {
@@ -212,7 +212,7 @@ void AdmissionQueue::admit_in_fair_order() {
     if (result == AdmissionResult::kAdmitted) {
       fair_queue_.pop_front();
     } else {
-      fair_queue_.suspend_volume(front.context.request.volume_id);
+      fair_queue_.suspend_flow(get_flow_id(front.context.request));
     }
   }
 }
@@ -239,7 +239,7 @@ AdmissionResult AdmissionQueue::try_admit_request(const QueuedRequest& request, 
   if (const auto end_time = dependencies_.exports.find_end_of_write_delay(header)) {
     record_probe("move.write_delayed");
     schedule_admission_at(*end_time);
-    return AdmissionResult::kVolumeMustWait;
+    return AdmissionResult::kFlowMustWait;
   }
   if (!request.payload.is_intact()) {
     dependencies_.replies.send_immediate_reply(

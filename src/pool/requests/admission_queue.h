@@ -14,9 +14,9 @@ namespace pairstore {
 //
 //   1. its volume's IOPS and bandwidth limit (reads and writes);
 //   2. its turn in the fair order, the commit window, the journal's pacing, and journal space;
-//   3. a move that slows or holds its volume, and pool space.
+//   3. a move that slows or holds its volume, pool space, and the limit on generations.
 //
-// Reasons 1 and 3 delay only one volume. A request without a reason to wait is executed inside
+// Reasons 1 and 3 delay only one flow. A request without a reason to wait is executed inside
 // submit_request(), and its payload is not copied.
 //
 // A limit must not delay the other volumes of a connection, whose flow control and sequence numbers

@@ -12,21 +12,21 @@ uint64_t get_virtual_duration(size_t payload_size, uint64_t weight) {
 }  // namespace
 
 const QueuedRequest& FairQueue::get_front() const {
-  return entries_by_volume_.at(std::get<2>(*heads_.begin())).front().request;
+  return entries_by_flow_.at(std::get<2>(*heads_.begin())).front().request;
 }
 
-bool FairQueue::is_next(VolumeId volume_id, size_t payload_size, uint64_t weight) const {
-  if (entries_by_volume_.empty()) return true;
-  return !entries_by_volume_.contains(volume_id) &&
+bool FairQueue::is_next(FlowId flow_id, size_t payload_size, uint64_t weight) const {
+  if (entries_by_flow_.empty()) return true;
+  return !entries_by_flow_.contains(flow_id) &&
          (heads_.empty() || virtual_time_ + get_virtual_duration(payload_size, weight) <
                                 std::get<0>(*heads_.begin()));
 }
 
 bool FairQueue::push_request(const RequestContext& context, RequestPayload payload, uint64_t weight,
                              uint64_t arrival_index) {
-  const VolumeId volume_id = context.request.volume_id;
-  const bool is_front = is_next(volume_id, payload.size(), weight);
-  std::deque<Entry>& entries = entries_by_volume_[volume_id];
+  const FlowId flow_id = get_flow_id(context.request);
+  const bool is_front = is_next(flow_id, payload.size(), weight);
+  std::deque<Entry>& entries = entries_by_flow_[flow_id];
   const uint64_t start_tag =
       std::max(virtual_time_, entries.empty() ? 0 : entries.back().finish_tag);
   const uint64_t finish_tag = start_tag + get_virtual_duration(payload.size(), weight);
@@ -41,43 +41,43 @@ bool FairQueue::push_request(const RequestContext& context, RequestPayload paylo
 }
 
 void FairQueue::pop_front() {
-  const auto [finish_tag, push_index, volume_id] = *heads_.begin();
+  const auto [finish_tag, push_index, flow_id] = *heads_.begin();
   heads_.erase(heads_.begin());
   virtual_time_ = std::max(virtual_time_, finish_tag);
-  std::deque<Entry>& entries = entries_by_volume_.at(volume_id);
+  std::deque<Entry>& entries = entries_by_flow_.at(flow_id);
   entries.pop_front();
   if (entries.empty()) {
-    entries_by_volume_.erase(volume_id);
+    entries_by_flow_.erase(flow_id);
   } else {
     heads_.insert(make_head(entries));
   }
-  if (entries_by_volume_.empty()) virtual_time_ = 0;
+  if (entries_by_flow_.empty()) virtual_time_ = 0;
 }
 
 void FairQueue::record_bypass(size_t payload_size, uint64_t weight) {
   if (!heads_.empty()) virtual_time_ += get_virtual_duration(payload_size, weight);
 }
 
-void FairQueue::suspend_volume(VolumeId volume_id) {
-  if (heads_.erase(make_head(entries_by_volume_.at(volume_id))) > 0) {
-    suspended_volume_ids_.push_back(volume_id);
+void FairQueue::suspend_flow(FlowId flow_id) {
+  if (heads_.erase(make_head(entries_by_flow_.at(flow_id))) > 0) {
+    suspended_flow_ids_.push_back(flow_id);
   }
 }
 
-void FairQueue::resume_volumes() {
-  for (const VolumeId volume_id : suspended_volume_ids_) {
-    heads_.insert(make_head(entries_by_volume_.at(volume_id)));
+void FairQueue::resume_flows() {
+  for (const FlowId flow_id : suspended_flow_ids_) {
+    heads_.insert(make_head(entries_by_flow_.at(flow_id)));
   }
-  suspended_volume_ids_.clear();
+  suspended_flow_ids_.clear();
 }
 
 void FairQueue::remove_requests(absl::FunctionRef<bool(const QueuedRequest&)> is_removed) {
-  resume_volumes();
-  for (const auto& [finish_tag, push_index, volume_id] : std::exchange(heads_, {})) {
-    std::deque<Entry>& entries = entries_by_volume_.at(volume_id);
+  resume_flows();
+  for (const auto& [finish_tag, push_index, flow_id] : std::exchange(heads_, {})) {
+    std::deque<Entry>& entries = entries_by_flow_.at(flow_id);
     std::erase_if(entries, [is_removed](const Entry& entry) { return is_removed(entry.request); });
     if (entries.empty()) {
-      entries_by_volume_.erase(volume_id);
+      entries_by_flow_.erase(flow_id);
     } else {
       heads_.insert(make_head(entries));
     }
@@ -86,7 +86,7 @@ void FairQueue::remove_requests(absl::FunctionRef<bool(const QueuedRequest&)> is
 
 FairQueue::Head FairQueue::make_head(const std::deque<Entry>& entries) {
   const Entry& first = entries.front();
-  return {first.finish_tag, first.push_index, first.request.context.request.volume_id};
+  return {first.finish_tag, first.push_index, get_flow_id(first.request.context.request)};
 }
 
 }  // namespace pairstore

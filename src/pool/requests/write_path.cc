@@ -117,7 +117,12 @@ AdmissionResult WritePath::try_execute_command(const RequestContext& context, By
   Status status = AccessControl::check_command(context.credential_id, *host_command);
   if (status) status = exports_.check_command(*host_command);
   if (status) status = check_mapping_limit(state_, pool_.get_pool(), *host_command);
-  const auto space = status ? space_.try_admit_command(*host_command) : forward_error(status);
+  if (status && !writer_.has_generation_for(*host_command)) {
+    record_probe("command.waits_for_generation");
+    return AdmissionResult::kFlowMustWait;
+  }
+  const auto space = status ? space_.try_admit_command(get_flow_id(context.request), *host_command)
+                            : forward_error(status);
   if (!space) {
     refuse_request(context, space.error());
     return AdmissionResult::kAdmitted;

@@ -12,19 +12,12 @@ constexpr uint64_t kBlocksPerLookup = 256;
 
 }  // namespace
 
-bool has_operation_on_volume(const JournalGeneration& generation, VolumeId volume_id) {
-  return std::ranges::any_of(
-      generation.index.get_volume_operations(), [volume_id](const VolumeOperation& operation) {
-        return operation.source_id == volume_id || operation.target_id == volume_id;
-      });
-}
-
 std::optional<std::vector<BlockSharing>> SharingResolver::try_resolve_range(BlockRange range) {
   std::vector<Allocation> allocations(range.block_count, Allocation::kUnknown);
   bool is_copied = false;
   for (const JournalGeneration& generation : std::views::reverse(state_.get_generations())) {
     generation.index.resolve_allocation(range.volume_id, range.first_block, allocations);
-    is_copied = has_operation_on_volume(generation, range.volume_id);
+    is_copied = generation.index.has_operation_on_volume(range.volume_id);
     if (is_copied) break;
   }
 

@@ -5,11 +5,9 @@
 
 namespace pairstore {
 
-// True if a record of the generation copies the volume or replaces its contents.
-bool has_operation_on_volume(const JournalGeneration& generation, VolumeId volume_id);
-
 // Finds out whether writing a block would take additional space, from the journal's index and then
-// from the store's block map. It is used only while the pool is almost full.
+// from the store's block map. It is used only while the pool is almost full, or a request waits
+// for space.
 class SharingResolver {
  public:
   // on_lookup reports, from the event loop, that the store has answered.

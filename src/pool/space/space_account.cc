@@ -45,6 +45,7 @@ SpaceAccount::SpaceAccount(Dependencies dependencies)
     : clock_(dependencies.clock),
       pool_(dependencies.pool.get_pool()),
       state_(dependencies.state),
+      writer_(dependencies.writer),
       store_(dependencies.store),
       checkpointer_(dependencies.checkpointer),
       resolver_(state_, store_, std::move(dependencies.on_lookup)) {
@@ -62,11 +63,13 @@ Result<AdmissionResult> SpaceAccount::try_allocate(RecordHeader& header) {
     request_urgent_checkpoint();
     return AdmissionResult::kPoolMustWait;
   }
-  const uint64_t generation_offset = state_.get_generations().back().begin_offset;
   if (reserved_volume_ids_.contains(header.volume_id)) {
-    discounts_[generation_offset].reserved_volume_bytes += header.allocation_bytes;
-    total_discount_.reserved_volume_bytes += header.allocation_bytes;
-    return AdmissionResult::kAdmitted;
+    const auto growth_bytes =
+        blocked_offsets_.empty() ? header.allocation_bytes : try_measure_growth(header);
+    if (!growth_bytes) return AdmissionResult::kFlowMustWait;
+    add_discount({.overwrite_bytes = header.allocation_bytes - *growth_bytes,
+                  .reserved_volume_bytes = *growth_bytes});
+    return admit_flow(header.volume_id);
   }
 
   const auto image = move_ids_by_image_.find(header.volume_id);
@@ -83,37 +86,43 @@ Result<AdmissionResult> SpaceAccount::try_allocate(RecordHeader& header) {
                                            total_discount_.reserved_volume_bytes);
   uint64_t growth_bytes = header.allocation_bytes;
   // A trim looks first, so that it does not spend the allowance above on unallocated blocks.
-  if (std::cmp_greater(growth_bytes, header.type == RecordType::kZero
+  if (!blocked_offsets_.empty() ||
+      std::cmp_greater(growth_bytes, header.type == RecordType::kZero
                                          ? std::min(available_bytes, get_balance_bytes())
                                          : available_bytes)) {
     const auto measured = try_measure_growth(header);
-    if (!measured) return AdmissionResult::kVolumeMustWait;
+    if (!measured) return AdmissionResult::kFlowMustWait;
     growth_bytes = *measured;
     if (growth_bytes > 0 && std::cmp_greater(growth_bytes, available_bytes)) {
       return delay_or_refuse_write(header.volume_id,
                                    std::cmp_less_equal(growth_bytes, balance_bytes));
     }
-    discounts_[generation_offset].overwrite_bytes += header.allocation_bytes - growth_bytes;
-    total_discount_.overwrite_bytes += header.allocation_bytes - growth_bytes;
+    add_discount({.overwrite_bytes = header.allocation_bytes - growth_bytes});
   }
   if (promise != nullptr) promise->unused_bytes -= std::min(promise->unused_bytes, growth_bytes);
-  if (!blocked_offsets_.empty()) blocked_offsets_.erase(header.volume_id);
-  return AdmissionResult::kAdmitted;
+  return admit_flow(header.volume_id);
 }
 
-Result<AdmissionResult> SpaceAccount::try_admit_command(const proto::Command& command) {
+Result<AdmissionResult> SpaceAccount::try_admit_command(FlowId flow_id,
+                                                        const proto::Command& command) {
   const std::optional<uint64_t> added_bytes = find_added_promise(command);
-  if (!added_bytes) return AdmissionResult::kAdmitted;
+  if (!added_bytes) return admit_flow(flow_id);
+  uint64_t growth_bytes = state_.get_allocation_bytes() - total_discount_.overwrite_bytes;
   // After a snapshot, the promise no longer covers the earlier writes of a reserved volume.
-  const uint64_t growth_bytes = state_.get_allocation_bytes() - total_discount_.overwrite_bytes;
-  const int64_t balance_bytes = std::max<int64_t>(get_balance_bytes(), 0);
-  if (std::cmp_less_equal(*added_bytes + growth_bytes, balance_bytes)) {
-    return AdmissionResult::kAdmitted;
+  if (!state_.is_volume_operation(command) || command.move().has_reserve_space()) {
+    growth_bytes -= total_discount_.reserved_volume_bytes;
   }
-  if (std::cmp_less_equal(*added_bytes, balance_bytes) || may_journal_free_space(UINT64_MAX)) {
+  const uint64_t free_bytes = get_free_bytes();
+  if (*added_bytes + growth_bytes <= free_bytes) return admit_flow(flow_id);
+  const uint64_t blocked_offset = block_flow(flow_id);
+  const bool may_fit =
+      *added_bytes <= free_bytes && state_.get_ring().get_tail().offset < blocked_offset;
+  if (may_fit || (*added_bytes <= pool_.capacity_bytes && may_journal_free_space(blocked_offset)) ||
+      release_snapshots_for_command(command, *added_bytes + growth_bytes - free_bytes)) {
     request_urgent_checkpoint();
-    return AdmissionResult::kPoolMustWait;
+    return AdmissionResult::kFlowMustWait;
   }
+  blocked_offsets_.erase(flow_id);
   record_probe("space.promise_refused");
   return make_error(ErrorCode::kNoSpace,
                     "pool {} has {} free, and this would reserve {} more; {}delete volumes or "
@@ -131,7 +140,7 @@ void SpaceAccount::record_command(const proto::Command& command) {
 void SpaceAccount::update_promises() {
   const uint64_t tail_offset = state_.get_ring().get_tail().offset;
   if (tail_offset != tail_offset_) {
-    // A write blocked at or before tail_offset_ has had its checkpoint, or has been cancelled.
+    // A request blocked at or before tail_offset_ has had its checkpoint, or has been cancelled.
     absl::erase_if(blocked_offsets_,
                    [this](const auto& entry) { return entry.second <= tail_offset_; });
     tail_offset_ = tail_offset;
@@ -144,11 +153,7 @@ void SpaceAccount::update_promises() {
   const VolumeCatalog& catalog = state_.get_catalog();
   const uint64_t metadata_version = state_.get_metadata_version();
   if (std::exchange(metadata_version_, metadata_version) != metadata_version) {
-    for (auto& [begin_offset, discount] : discounts_) discount.reserved_volume_bytes = 0;
-    reserved_volume_ids_.clear();
-    for (const auto& [name, volume] : catalog.get_volumes()) {
-      if (is_reserved(&volume)) reserved_volume_ids_.insert(volume.id());
-    }
+    update_reserved_volumes();
     update_import_promises();
   }
   total_discount_ = {};
@@ -202,15 +207,15 @@ std::optional<uint64_t> SpaceAccount::try_measure_growth(RecordHeader& header) {
 
 // may_fit means that only the estimated growth of the journal's records is in the way.
 Result<AdmissionResult> SpaceAccount::delay_or_refuse_write(VolumeId volume_id, bool may_fit) {
-  // Later trims are not awaited, so that a stream of them cannot delay the write forever.
-  const uint64_t blocked_offset =
-      blocked_offsets_.try_emplace(volume_id, state_.get_ring().get_head().offset).first->second;
+  const uint64_t blocked_offset = block_flow(volume_id);
   const TimePoint now = clock_.get_time();
   if (!reclaim_wait_start_ && store_.is_reclaiming()) reclaim_wait_start_ = now;
   const bool awaits_reclaim = reclaim_wait_start_ && now - *reclaim_wait_start_ < kMaxReclaimWait;
-  if (may_fit || may_journal_free_space(blocked_offset) || awaits_reclaim) {
+  if ((may_fit && state_.get_ring().get_tail().offset < blocked_offset) ||
+      release_move_snapshots(/*missing_bytes=*/1) || may_journal_free_space(blocked_offset) ||
+      awaits_reclaim) {
     request_urgent_checkpoint();
-    return AdmissionResult::kVolumeMustWait;
+    return AdmissionResult::kFlowMustWait;
   }
   blocked_offsets_.erase(volume_id);
   ++refused_write_count_;
@@ -222,10 +227,84 @@ Result<AdmissionResult> SpaceAccount::delay_or_refuse_write(VolumeId volume_id, 
                     get_promised_bytes());
 }
 
+AdmissionResult SpaceAccount::admit_flow(FlowId flow_id) {
+  if (!blocked_offsets_.empty()) blocked_offsets_.erase(flow_id);
+  return AdmissionResult::kAdmitted;
+}
+
+// Later records are not awaited, so that a stream of them cannot delay the request forever.
+uint64_t SpaceAccount::block_flow(FlowId flow_id) {
+  return blocked_offsets_.try_emplace(flow_id, state_.get_ring().get_head().offset).first->second;
+}
+
+bool SpaceAccount::release_move_snapshots(uint64_t missing_bytes) {
+  if (!writer_.has_feature_level(kThirdFeatureLevel)) return false;
+  std::vector<uint64_t> move_ids;
+  uint64_t max_gained_bytes = 0;
+  for (const proto::MoveExport& move : state_.get_exports().get_exports()) {
+    if (move.mover_version() < kLiveCopyProtocolVersion || move.temporary_snapshots().empty()) {
+      continue;
+    }
+    move_ids.push_back(move.move_id());
+    for (const proto::MoveItem& snapshot : move.temporary_snapshots()) {
+      max_gained_bytes += get_allocated_size(snapshot.size_bytes());
+    }
+  }
+  if (max_gained_bytes < missing_bytes) return false;
+  for (const uint64_t move_id : move_ids) {
+    if (writer_.has_space(0)) append_release(move_id);
+  }
+  return true;
+}
+
+bool SpaceAccount::release_snapshots_for_command(const proto::Command& command,
+                                                 uint64_t missing_bytes) {
+  const proto::MoveCommand& move = command.move();
+  if (!move.has_start_round()) return release_move_snapshots(missing_bytes);
+  if (!writer_.has_feature_level(kThirdFeatureLevel) ||
+      move.protocol_version() < kLiveCopyProtocolVersion) {
+    return false;
+  }
+  append_release(move.move_id());
+  return true;
+}
+
+void SpaceAccount::append_release(uint64_t move_id) {
+  proto::JournalCommand command;
+  proto::MoveCommand& move = *command.mutable_host_command()->mutable_move();
+  move.set_move_id(move_id);
+  move.mutable_release_snapshots();
+  PAIRSTORE_CHECK(writer_.append_command({}, command));
+  update_promises();
+  // The waiting requests may fit once this record is checkpointed.
+  for (auto& [flow_id, offset] : blocked_offsets_) offset = state_.get_ring().get_head().offset;
+  reclaim_wait_start_.reset();
+}
+
+void SpaceAccount::add_discount(const Discount& discount) {
+  for (Discount* sum :
+       {&discounts_[state_.get_generations().back().begin_offset], &total_discount_}) {
+    sum->overwrite_bytes += discount.overwrite_bytes;
+    sum->reserved_volume_bytes += discount.reserved_volume_bytes;
+  }
+}
+
 void SpaceAccount::request_urgent_checkpoint() {
   record_probe("write.waits_for_pool_space");
   checkpointer_.get_priority().record_blocked_write();
   checkpointer_.request_checkpoint();
+}
+
+void SpaceAccount::update_reserved_volumes() {
+  const absl::flat_hash_set<VolumeId> previous_ids = std::exchange(reserved_volume_ids_, {});
+  for (const auto& [name, volume] : state_.get_catalog().get_volumes()) {
+    if (is_reserved(&volume)) reserved_volume_ids_.insert(volume.id());
+  }
+  const bool are_writes_covered = std::ranges::all_of(previous_ids, [this](VolumeId volume_id) {
+    return reserved_volume_ids_.contains(volume_id) && !is_copied_in_journal(volume_id);
+  });
+  if (are_writes_covered) return;
+  for (auto& [begin_offset, discount] : discounts_) discount.reserved_volume_bytes = 0;
 }
 
 void SpaceAccount::update_import_promises() {
@@ -276,7 +355,9 @@ std::optional<uint64_t> SpaceAccount::find_added_promise(const proto::Command& c
   }
   if (command.move().has_start_round()) {
     const proto::MoveExport* move = state_.get_exports().find_export(command.move().move_id());
-    if (move != nullptr) return find_promise_of_copies(move->volume_names());
+    if (move != nullptr && move->state() == proto::MoveExport::COPYING &&
+        takes_snapshots(*move, command.move()))
+      return find_promise_of_copies(move->volume_names());
   }
   return std::nullopt;
 }
@@ -308,12 +389,15 @@ std::optional<uint64_t> SpaceAccount::find_promise_of_restore(
   return added_bytes;
 }
 
+bool SpaceAccount::is_copied_in_journal(VolumeId volume_id) const {
+  return std::ranges::any_of(state_.get_generations(),
+                             [volume_id](const JournalGeneration& generation) {
+                               return generation.index.has_operation_on_volume(volume_id);
+                             });
+}
+
 uint64_t SpaceAccount::get_reusable_bytes(const Volume& volume) const {
-  const bool is_copied =
-      std::ranges::any_of(state_.get_generations(), [&volume](const JournalGeneration& generation) {
-        return has_operation_on_volume(generation, volume.id());
-      });
-  if (is_copied) return 0;
+  if (is_copied_in_journal(volume.id())) return 0;
   return std::min(store_.get_volume_private_bytes(volume.id()),
                   get_allocated_size(volume.size_bytes()));
 }

@@ -16,6 +16,10 @@ namespace pairstore {
 // kNoSpace, and never affects a reserved volume or a request that needs no additional space. The
 // second only delays, and ensures that every acknowledged write can be checkpointed.
 //
+// A request that may lack space waits, with only its own flow, for the checkpoint of the records
+// before it. Meanwhile the growth of every write is measured, so that the answer is final then.
+// The temporary snapshots of moves are released before any request is refused.
+//
 // It stores nothing. A new owner counts each record of the journal as growth until its checkpoint.
 class SpaceAccount {
  public:
@@ -23,6 +27,7 @@ class SpaceAccount {
     const Clock& clock;
     PoolLocator pool;
     const PoolState& state;
+    JournalWriter& writer;
     Store& store;
     Checkpointer& checkpointer;
     Callback<> on_lookup;  // A volume that had to wait may now proceed.
@@ -34,7 +39,7 @@ class SpaceAccount {
   // allocation_bytes, and may extend a zeroed range over the rest of unallocated blocks.
   Result<AdmissionResult> try_allocate(RecordHeader& header);
   // For a command that is about to be journaled.
-  Result<AdmissionResult> try_admit_command(const proto::Command& command);
+  Result<AdmissionResult> try_admit_command(FlowId flow_id, const proto::Command& command);
   // For a command that has succeeded.
   void record_command(const proto::Command& command);
   // Call after each checkpoint.
@@ -60,7 +65,16 @@ class SpaceAccount {
   // Returns the additional space that the record takes, or nullopt until the store has answered.
   std::optional<uint64_t> try_measure_growth(RecordHeader& header);
   Result<AdmissionResult> delay_or_refuse_write(VolumeId volume_id, bool may_fit);
+  AdmissionResult admit_flow(FlowId flow_id);
+  // Returns the end of the records whose checkpoint the flow's next request waits for.
+  uint64_t block_flow(FlowId flow_id);
+  // Both return false, and release nothing, if that cannot gain missing_bytes.
+  bool release_move_snapshots(uint64_t missing_bytes);
+  bool release_snapshots_for_command(const proto::Command& command, uint64_t missing_bytes);
+  void append_release(uint64_t move_id);
+  void add_discount(const Discount& discount);
   void request_urgent_checkpoint();
+  void update_reserved_volumes();
   void update_import_promises();
 
   // Returns nullopt if the command needs no check.
@@ -69,6 +83,7 @@ class SpaceAccount {
       const google::protobuf::RepeatedPtrField<std::string>& names) const;
   [[nodiscard]] std::optional<uint64_t> find_promise_of_restore(
       const proto::Command::SnapshotSet& command) const;
+  [[nodiscard]] bool is_copied_in_journal(VolumeId volume_id) const;
   // Returns a lower bound of the volume's space that a write reuses.
   [[nodiscard]] uint64_t get_reusable_bytes(const Volume& volume) const;
   // Negative if the pool is overcommitted. Ignores the journal.
@@ -79,6 +94,7 @@ class SpaceAccount {
   const Clock& clock_;
   const PoolConfig& pool_;
   const PoolState& state_;
+  JournalWriter& writer_;
   Store& store_;
   Checkpointer& checkpointer_;
   SharingResolver resolver_;
@@ -92,8 +108,8 @@ class SpaceAccount {
   absl::flat_hash_map<VolumeId, uint64_t> move_ids_by_image_;
   std::map<uint64_t, Discount> discounts_;  // By JournalGeneration::begin_offset.
   Discount total_discount_;
-  // By volume: the journal's head when its next write first lacked space.
-  absl::flat_hash_map<VolumeId, uint64_t> blocked_offsets_;
+  // The journal's head when the flow's next request first lacked space.
+  absl::flat_hash_map<FlowId, uint64_t> blocked_offsets_;
   // Since when writes have waited for the store to reclaim space, without any gain.
   std::optional<TimePoint> reclaim_wait_start_;
   uint64_t used_bytes_ = 0;  // As of the last update_promises().

@@ -1,4 +1,5 @@
 #include "protocol/host_protocol.h"
+#include "runtime/condition.h"
 #include "simulation/admission/admission_fixture.h"
 
 namespace pairstore::simulation {
@@ -206,6 +207,92 @@ TEST_F(SpaceTest, ReportsTheSpaceThatEachSnapshotAloneHolds) {
   ASSERT_EQ(delete_volume("database@first"), kOk);
   run_for(std::chrono::minutes(1));
   EXPECT_EQ(query_volume("database@second").exclusive_bytes(), kMiB);
+}
+
+// The shelves are slow, so that the journal holds records for seconds.
+class SlowSpaceTest : public SpaceTest {
+ protected:
+  void slow_down_checkpoints(uint64_t bytes_per_second) {
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      cluster_.get_shelf(index).set_data_write_limit(bytes_per_second);
+    }
+  }
+
+  void start_overwrites() {
+    for (uint64_t block = 0; block < 16; ++block) overwrites_.push_back(overwrite_blocks(block));
+  }
+
+  Task<Status> start_reservation(uint64_t size_bytes) {
+    proto::Command command;
+    command.mutable_create_volume()->set_name("reserved");
+    command.mutable_create_volume()->set_size_bytes(size_bytes);
+    command.mutable_create_volume()->set_is_reserved(true);
+    return second_client_.execute_command(command);
+  }
+
+  uint64_t overwrite_count_ = 0;
+
+ private:
+  Task<> overwrite_blocks(uint64_t block) {
+    for (;; block += 16, ++overwrite_count_) {
+      const Status status = co_await write_volume(
+          client_, database_id_, block * kBlockSize % kDatabaseSize, Bytes(kBlockSize));
+      EXPECT_TRUE(status);
+      co_await sleep_for(cluster_.get_operator_process(), std::chrono::milliseconds(5));
+    }
+  }
+
+  PoolClient& second_client_ = cluster_.add_client("second");
+  std::vector<Task<>> overwrites_;
+};
+
+TEST_F(SlowSpaceTest, CommandThatWaitsForSpaceDelaysNoOtherWriteSessionOrCommand) {
+  slow_down_checkpoints(256 * kKiB);
+  ASSERT_EQ(write_range(filler_id_, 0, 2 * kMiB), kOk);
+  ASSERT_EQ(zero_range(filler_id_, 0, kBlockSize), kOk);
+  Task<Status> reservation = start_reservation(kSpaceCapacity - kMiB);
+  run_for(std::chrono::milliseconds(100));
+  EXPECT_EQ(write_range(database_id_, 0, kBlockSize), kOk);
+  EXPECT_TRUE(world_.run_task(create_volume(cluster_.add_client("new"), "other", kMiB)));
+  EXPECT_TRUE(reservation.is_running());
+  EXPECT_EQ(get_code(world_.run_task(std::move(reservation))), kNoSpace);
+}
+
+TEST_F(SlowSpaceTest, ReservationOfAllFreeSpaceSucceedsBesideOverwrites) {
+  ASSERT_EQ(write_database(), kOk);
+  slow_down_checkpoints(4 * kMiB);
+  start_overwrites();
+  run_for(std::chrono::seconds(1));
+  EXPECT_EQ(get_code(world_.run_task(start_reservation(kSpaceCapacity - kDatabaseSize))), kOk);
+}
+
+TEST_F(SlowSpaceTest, SnapshotOfAReservedVolumeThatJustFitsSucceedsBesideItsOverwrites) {
+  ASSERT_EQ(set_reserved(true), kOk);
+  ASSERT_EQ(write_database(), kOk);
+  ASSERT_EQ(write_range(filler_id_, 0, kSpaceCapacity - (2 * kDatabaseSize)), kOk);
+  run_for(std::chrono::seconds(3));
+  slow_down_checkpoints(4 * kMiB);
+  start_overwrites();
+  run_for(std::chrono::seconds(1));
+  EXPECT_EQ(create_snapshot("first"), kOk);
+}
+
+TEST_F(SlowSpaceTest, WriteThatNeedsTheLastFreeBlockSucceedsBesideOverwrites) {
+  ASSERT_EQ(write_database(), kOk);
+  fill_pool();
+  ASSERT_EQ(zero_range(filler_id_, 0, kBlockSize), kOk);
+  run_for(std::chrono::seconds(3));
+  slow_down_checkpoints(kMiB);
+  start_overwrites();
+  run_for(std::chrono::seconds(1));
+  const uint64_t initial_count = overwrite_count_;
+  Task<Status> write =
+      write_volume(client_, filler_id_, filler_offset_ - kSectorSize, Bytes(2 * kSectorSize));
+  // About twice what the journal of a full pool holds.
+  world_.run_until([&] { return !write.is_running() || overwrite_count_ > initial_count + 1000; },
+                   std::chrono::minutes(1));
+  ASSERT_FALSE(write.is_running());
+  EXPECT_TRUE(world_.run_task(std::move(write)));
 }
 
 }  // namespace

@@ -81,6 +81,11 @@ class SlowDisksTest : public testing::TestWithParam<SlowDisksCase> {
     tasks_.push_back(write_log());
   }
 
+  // Snapshots the database's log as fast as the pool allows. Each snapshot ends a generation.
+  void start_snapshot_job() { tasks_.push_back(take_snapshots(cluster_.add_client("job"))); }
+
+  [[nodiscard]] Duration get_longest_log_write() const { return log_writes_.longest_latency; }
+
   void stop_load() {
     is_stopping_ = true;
     for (Task<>& task : tasks_) world_.run_task(std::move(task));
@@ -153,6 +158,17 @@ class SlowDisksTest : public testing::TestWithParam<SlowDisksCase> {
     }
   }
 
+  Task<> take_snapshots(PoolClient& client) {
+    for (int index = 0; !is_stopping_; ++index) {
+      proto::Command command;
+      command.mutable_create_snapshot()->set_name(fmt::format("job{}", index));
+      command.mutable_create_snapshot()->add_volume_names("log");
+      const Status status = co_await client.execute_command(command);
+      EXPECT_TRUE(status);
+      co_await sleep_for(clock_, 20ms);
+    }
+  }
+
   Task<> write_log() {
     while (!is_stopping_) {
       const TimePoint start_time = clock_.get_time();
@@ -196,6 +212,17 @@ TEST_P(SlowDisksTest, EveryHostProgressesThroughTheOwnersPowerLoss) {
   check_stream_data();
 }
 
+using SlowDisksJobTest = SlowDisksTest;
+
+TEST_P(SlowDisksJobTest, SnapshotJobDoesNotStallTheDatabase) {
+  start_load();
+  world_.run_for(5s);
+  start_snapshot_job();
+  world_.run_for(40s);
+  EXPECT_LT(to_seconds(get_longest_log_write()), 8);
+  EXPECT_GT(get_test_hooks().probe_counts["command.waits_for_generation"], 0);
+}
+
 using SlowDisksRecoveryTest = SlowDisksTest;
 
 TEST_P(SlowDisksRecoveryTest, DiskLogIsRecoveredAfterBothControllersLosePower) {
@@ -226,6 +253,8 @@ INSTANTIATE_TEST_SUITE_P(Devices, SlowDisksTest,
                                          SlowDisksCase{12, 256, false},
                                          SlowDisksCase{12, 256, true}, SlowDisksCase{3, 32, true},
                                          SlowDisksCase{1, 32, false}),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Devices, SlowDisksJobTest, testing::Values(SlowDisksCase{3, 256, false}),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Devices, SlowDisksRecoveryTest,
                          testing::Values(SlowDisksCase{3, 256, true}, SlowDisksCase{3, 32, false}),

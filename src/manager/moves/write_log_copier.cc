@@ -1,0 +1,74 @@
+#include "manager/moves/write_log_copier.h"
+
+#include "base/test_hooks.h"
+
+namespace pairstore {
+namespace {
+
+// The duration of such a pass is only that of its round trips.
+constexpr uint64_t kFinalPassBytes = kMiB;
+
+}  // namespace
+
+Task<Status> WriteLogCopier::catch_up(Duration final_pass_duration) {
+  for (uint64_t previous_bytes = UINT64_MAX;;) {
+    const TimePoint start_time = context_.clock.get_time();
+    const Result<uint64_t> copied_bytes = co_await copy_logged_writes();
+    if (!copied_bytes) co_return forward_error(copied_bytes);
+    const Duration duration = context_.clock.get_time() - start_time;
+    if (duration <= final_pass_duration || *copied_bytes <= kFinalPassBytes) co_return Status();
+    if (!is_converging(std::exchange(previous_bytes, *copied_bytes), *copied_bytes)) {
+      record_probe("move.hosts_slowed");
+      context_.slow_hosts(*copied_bytes, duration);
+      const auto report = co_await context_.report_progress();
+      if (!report) co_return forward_error(report);
+    }
+  }
+}
+
+Task<Result<uint64_t>> WriteLogCopier::copy_logged_writes(Duration hold_duration) {
+  const auto changes_by_volume = co_await read_write_log(hold_duration);
+  if (!changes_by_volume) co_return forward_error(changes_by_volume);
+  uint64_t written_bytes = 0;
+  for (const auto& [volume_id, changes] : *changes_by_volume) {
+    written_bytes += changes.written_ranges.get_total_length();
+  }
+  context_.progress.set_total_bytes(context_.progress.total_bytes() + written_bytes);
+  for (const auto& entry : *changes_by_volume) {
+    co_await context_.copier.submit_changes(entry.first, images_.at(entry.first).volume_id(),
+                                            entry.second);
+  }
+  record_probe("move.logged_writes_submitted");
+  const Status status = co_await context_.copier.wait_for_requests();
+  if (!status) co_return forward_error(status);
+  co_return written_bytes;
+}
+
+Task<Result<std::map<VolumeId, ChangeSet>>> WriteLogCopier::read_write_log(Duration hold_duration) {
+  std::map<VolumeId, ChangeSet> changes_by_volume;
+  for (bool has_more = true; has_more;) {
+    proto::MoveQuery query;
+    query.mutable_read_write_log()->set_position(log_position_);
+    query.mutable_read_write_log()->set_hold_milliseconds(
+        static_cast<uint32_t>(std::exchange(hold_duration, {}) / std::chrono::milliseconds(1)));
+    const auto result = co_await context_.source.send_query(query);
+    if (!result) co_return forward_error(result);
+    if (result->log_state() != proto::MoveQueryResult::VALID) {
+      record_probe("move.log_lost");
+      has_log_overflowed_ = result->log_state() == proto::MoveQueryResult::OVERFLOWED;
+      co_return make_error(ErrorCode::kNotFound, "the source no longer has the write log");
+    }
+    for (const proto::VolumeChanges& changes : result->changes()) {
+      if (!images_.contains(changes.volume_id())) {
+        co_return make_error(ErrorCode::kProtocolError, "the write log has unknown volume ID {}",
+                             changes.volume_id());
+      }
+      changes_by_volume[changes.volume_id()].add_changes(changes);
+    }
+    log_position_ = result->next_position();
+    has_more = result->has_more();
+  }
+  co_return changes_by_volume;
+}
+
+}  // namespace pairstore
