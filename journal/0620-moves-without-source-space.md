@@ -24,7 +24,8 @@ current round once, usually at its first overwrite.
 - The write log holds 524,288 writes, which a long copy would exceed. So the mover alternates between the bulk copy and
   the log. The two never overlap, because an older read must not land after a newer one.
 - A mover of version 2 would take a round without snapshots for one whose volumes equal their last snapshots. So such a
-  mover always gets snapshots, and they are not released.
+  mover always gets snapshots, and they are not released. Only the owner's memory has the mover's version: a
+  partner at feature level 2 refuses a checkpoint with an unknown field.
 - The destination frees the abandoned images in the background. The mover waits for that before it concludes that
   the destination lacks space.
 

@@ -195,8 +195,6 @@ ExportTable::Operations ExportTable::start_round(MoveExport& move, const MoveCom
   if (status) status = catalog_.check_hidden_volume_count(move.volume_names_size());
   if (!status) return forward_error(status);
   move.set_round(move.round() + 1);
-  const bool is_live_copy_supported = command.protocol_version() >= kLiveCopyProtocolVersion;
-  move.set_mover_version(is_live_copy_supported ? command.protocol_version() : 0);
   if (!takes_snapshots(move, command)) return delete_temporary_snapshots(move, {});
   std::vector<VolumeOperation> operations =
       delete_temporary_snapshots(move, command.start_round().retained_ids());

@@ -132,6 +132,12 @@ Result<AdmissionResult> SpaceAccount::try_admit_command(FlowId flow_id,
 }
 
 void SpaceAccount::record_command(const proto::Command& command) {
+  if (command.move().has_start_round()) {
+    move_ids_with_older_movers_.erase(command.move().move_id());
+    if (command.move().protocol_version() < kLiveCopyProtocolVersion) {
+      move_ids_with_older_movers_.insert(command.move().move_id());
+    }
+  }
   // A new round may reserve the same amount as the previous one.
   if (command.move().has_reserve_space()) import_promises_.erase(command.move().move_id());
   update_promises();
@@ -242,7 +248,8 @@ bool SpaceAccount::release_move_snapshots(uint64_t missing_bytes) {
   std::vector<uint64_t> move_ids;
   uint64_t max_gained_bytes = 0;
   for (const proto::MoveExport& move : state_.get_exports().get_exports()) {
-    if (move.mover_version() < kLiveCopyProtocolVersion || move.temporary_snapshots().empty()) {
+    if (move.temporary_snapshots().empty() ||
+        move_ids_with_older_movers_.contains(move.move_id())) {
       continue;
     }
     move_ids.push_back(move.move_id());

@@ -106,6 +106,8 @@ class SpaceAccount {
   uint64_t volume_promise_bytes_ = 0;
   std::map<uint64_t, ImportPromise> import_promises_;  // By move ID.
   absl::flat_hash_map<VolumeId, uint64_t> move_ids_by_image_;
+  // The moves whose movers would take new snapshots after each release.
+  absl::flat_hash_set<uint64_t> move_ids_with_older_movers_;
   std::map<uint64_t, Discount> discounts_;  // By JournalGeneration::begin_offset.
   Discount total_discount_;
   // The journal's head when the flow's next request first lacked space.
