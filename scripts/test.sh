@@ -57,7 +57,7 @@ run_stage() {
       build_tree build/tsan pairstore append_records check_history library_test
       local selection='test_crash_takeover or test_watchdog_restarts or test_link_failure'
       PAIRSTORE_BUILD_DIR=build/tsan TSAN_OPTIONS="suppressions='$PWD/tests/tsan.supp'" run_pytest \
-        -k "$selection or test_two_failed_disks or test_library"
+        -k "$selection or test_two_failed_disks or test_library or test_reader_threads"
       ;;
     model) spec/check.sh ;;
     lint) scripts/lint.sh ;;

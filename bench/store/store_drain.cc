@@ -1,6 +1,8 @@
 // Measures how fast back-to-back checkpoints write random blocks to one pool in steady state.
 #include <CLI/CLI.hpp>
 #include <filesystem>
+#include <numeric>
+#include <random>
 
 #include "config/units.h"
 #include "local_shelves.h"
@@ -46,11 +48,27 @@ double measure_sequential_writes(UringRuntime& runtime, DiskFile& file) {
          to_seconds(std::chrono::steady_clock::now() - start_time);
 }
 
-Task<> verify_blocks(StoreDriver& driver, uint64_t first_block, uint64_t stride) {
-  for (uint64_t block = first_block; block < driver.get_block_count(); block += stride) {
+Task<> verify_blocks(StoreDriver& driver, std::vector<uint64_t>& remaining_blocks) {
+  while (!remaining_blocks.empty()) {
+    const uint64_t block = remaining_blocks.back();
+    remaining_blocks.pop_back();
     const uint64_t stamp = co_await driver.read_stamp(block);
     PAIRSTORE_CHECK(stamp == driver.get_recorded_stamp(block));
   }
+}
+
+// Reads every block once, in random order.
+void measure_reads(UringRuntime& runtime, StoreDriver& driver) {
+  std::vector<uint64_t> blocks(driver.get_block_count());
+  std::iota(blocks.begin(), blocks.end(), 0);
+  std::ranges::shuffle(blocks, std::mt19937_64(runtime.generate_random()));
+  const Duration initial_cpu_time = get_thread_cpu_time();
+  std::vector<Task<>> readers(64);
+  for (Task<>& reader : readers) reader = verify_blocks(driver, blocks);
+  for (Task<>& reader : readers) runtime.run_task(std::move(reader));
+  const double cpu_seconds = to_seconds(get_thread_cpu_time() - initial_cpu_time);
+  fmt::print("verified_blocks={} cpu_us_per_read={:.2f}\n", driver.get_block_count(),
+             1e6 * cpu_seconds / driver.get_block_count());
 }
 
 void measure_drain(StoreDriver& driver, const LocalShelves& disks, const Options& options) {
@@ -116,13 +134,7 @@ void run_benchmark(const Options& options, const std::filesystem::path& director
   const Duration open_time = driver.reopen_store();
   fmt::print("open_ms={:.2f} open_reads={} ", to_milliseconds(open_time),
              disks.get_read_count() - initial_reads);
-
-  std::vector<Task<>> readers(64);
-  for (size_t index = 0; index < readers.size(); ++index) {
-    readers[index] = verify_blocks(driver, index, readers.size());
-  }
-  for (Task<>& reader : readers) runtime->run_task(std::move(reader));
-  fmt::print("verified_blocks={}\n", driver.get_block_count());
+  measure_reads(*runtime, driver);
 }
 
 }  // namespace

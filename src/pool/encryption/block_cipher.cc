@@ -12,6 +12,9 @@ MutableByteSpan get_sector(MutableByteSpan block, size_t index) {
   return block.subspan(index * kSectorSize, kSectorSize);
 }
 
+// The first byte decides for almost all ciphertext.
+bool is_zero_sector(ByteSpan sector) { return sector[0] == std::byte{0} && is_all_zero(sector); }
+
 }  // namespace
 
 BlockCipher::BlockCipher(const std::optional<PoolKey>& key) : key_(key) {
@@ -74,7 +77,7 @@ void BlockCipher::decrypt_blocks(VolumeId lineage_id, uint64_t first_block,
     blocks = blocks.subspan(kBlockSize);
     std::bitset<kSectorsPerBlock> is_zero;
     for (size_t index = 0; index < kSectorsPerBlock; ++index)
-      is_zero[index] = is_all_zero(get_sector(block, index));
+      is_zero[index] = is_zero_sector(get_sector(block, index));
     if (is_zero.all()) continue;
     set_tweak(lineage_id, block_index);
     PAIRSTORE_CHECK(gcry_cipher_decrypt(cipher_.get(), block.data(), block.size(), nullptr, 0) ==

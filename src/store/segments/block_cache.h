@@ -29,6 +29,10 @@ class BlockCache {
             size_bytes / kCachedBlockSize / kMinEntriesPerShard, 1, kMaxShardCount))),
         max_entries_per_shard_(size_bytes / kCachedBlockSize / shards_.size()) {}
 
+  [[nodiscard]] size_t get_max_entry_count() const {
+    return max_entries_per_shard_ * shards_.size();
+  }
+
   // Calls visitor with the value, under a lock. Returns false if address is absent.
   template <std::invocable<const Value&> Visitor>
   bool visit_entry(BlockAddress address, Visitor visitor) {

@@ -38,16 +38,23 @@ void BufferedTree::search_page(PathSearch& search, const TreePage& page) const {
   merge_older_entries(search.entries, select_entries(page.get_entries(), search.range));
 }
 
-Task<Status> BufferedTree::search_path(PathSearch& search, uint32_t min_level,
+bool BufferedTree::search_cached_pages(PathSearch& search, uint32_t min_level,
                                        BlockAddress stop_address, bool stops_at_entry) const {
   while (search.page.pointer.address != 0 && search.page.pointer.address != stop_address &&
          search.page.level >= min_level && (!stops_at_entry || search.entries.empty())) {
-    const CachePriority priority = options_.get_cache_priority(search.page.level);
-    if (const SharedPage page = pages_.find_page(search.page.pointer.address)) {
-      search_page(search, *page);
-      continue;
-    }
-    const Result<SharedPage> page = co_await pages_.load_page(search.page.pointer, priority);
+    const TreePage* page = pages_.find_page(search.page.pointer.address,
+                                            options_.get_cache_priority(search.page.level));
+    if (page == nullptr) return false;
+    search_page(search, *page);
+  }
+  return true;
+}
+
+Task<Status> BufferedTree::search_path(PathSearch& search, uint32_t min_level,
+                                       BlockAddress stop_address, bool stops_at_entry) const {
+  while (!search_cached_pages(search, min_level, stop_address, stops_at_entry)) {
+    const Result<SharedPage> page = co_await pages_.load_page(
+        search.page.pointer, options_.get_cache_priority(search.page.level));
     if (!page) co_return forward_error(page);
     search_page(search, **page);
   }
@@ -105,7 +112,8 @@ Task<BufferedTree::PartialScan> BufferedTree::scan_readable(KeyRange range, size
   EntryVector& entries = scanned.entries;
   while (range.begin < range.end) {
     PathSearch search{.range = range, .page = state_.root};
-    const Status status = co_await search_path(search, 0);
+    Status status;
+    if (!search_cached_pages(search, 0)) status = co_await search_path(search, 0);
     uint32_t gap_serial = 0;
     if (!status) {
       record_unreadable_page(search);

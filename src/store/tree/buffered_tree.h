@@ -100,6 +100,9 @@ class BufferedTree {
   // With stops_at_entry, it also stops once search has an entry.
   Task<Status> search_path(PathSearch& search, uint32_t min_level, BlockAddress stop_address = 0,
                            bool stops_at_entry = false) const;
+  // The part of search_path() that needs no coroutine. Returns false at a page that is not cached.
+  bool search_cached_pages(PathSearch& search, uint32_t min_level, BlockAddress stop_address = 0,
+                           bool stops_at_entry = false) const;
   void search_page(PathSearch& search, const TreePage& page) const;
   void merge_older_entries(EntryVector& entries, EntrySpan older) const;
   // Returns at most one page of entries, and reduces range.end if there are more.

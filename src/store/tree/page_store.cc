@@ -6,6 +6,8 @@ namespace pairstore {
 namespace {
 
 constexpr Duration kCacheUpdateCost(300);
+constexpr size_t kMaxRecentPageCount = 256;
+constexpr size_t kCachedPagesPerRecentPage = 64;
 
 Result<SharedPage> validate_page(SharedPage page, BlockAddress address) {
   if (uint64_t{page->child_count} + page->entry_count > kPageSlotCount ||
@@ -19,7 +21,29 @@ Result<SharedPage> validate_page(SharedPage page, BlockAddress address) {
 
 }  // namespace
 
-SharedPage PageStore::find_page(BlockAddress address) {
+PageStore::PageStore(BlockSource& blocks, PageCache& cache)
+    : blocks_(blocks),
+      cache_(cache),
+      recent_pages_(std::bit_floor(std::min(
+          kMaxRecentPageCount, cache.get_max_entry_count() / kCachedPagesPerRecentPage))) {}
+
+PageStore::PageStore(SegmentLog& log, TimeSlicer& slicer, PageCache& cache)
+    : PageStore(log.get_array(), cache) {
+  log_ = &log;
+  slicer_ = &slicer;
+}
+
+const TreePage* PageStore::find_page(BlockAddress address, CachePriority priority) {
+  if (priority == CachePriority::kLow || recent_pages_.empty()) {
+    last_found_page_ = find_shared_page(address);
+    return last_found_page_.get();
+  }
+  RecentPage& recent = recent_pages_[address & (recent_pages_.size() - 1)];
+  if (recent.address != address || !recent.page) recent = {address, find_shared_page(address)};
+  return recent.page.get();
+}
+
+SharedPage PageStore::find_shared_page(BlockAddress address) {
   SharedPage page;
   if (cache_.visit_entry(address, [&page](const SharedPage& cached) { page = cached; }))
     return page;
@@ -28,7 +52,7 @@ SharedPage PageStore::find_page(BlockAddress address) {
 }
 
 Task<Result<SharedPage>> PageStore::load_page(BlockPointer pointer, CachePriority priority) {
-  if (SharedPage page = find_page(pointer.address)) co_return page;
+  if (SharedPage page = find_shared_page(pointer.address)) co_return page;
   Completion<Result<SharedPage>> completion;
   auto& waiters = read_waiters_[pointer.address];
   waiters.push_back(completion.make_callback());

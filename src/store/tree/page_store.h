@@ -19,18 +19,18 @@ class PageStore {
   };
 
   // The pages that the current transaction wrote are held in addition to the cache.
-  PageStore(SegmentLog& log, TimeSlicer& slicer, PageCache& cache)
-      : blocks_(log.get_array()), cache_(cache), log_(&log), slicer_(&slicer) {}
+  PageStore(SegmentLog& log, TimeSlicer& slicer, PageCache& cache);
   // Only for get_blocks(), find_page() and load_page().
-  PageStore(BlockSource& blocks, PageCache& cache) : blocks_(blocks), cache_(cache) {}
+  PageStore(BlockSource& blocks, PageCache& cache);
 
   [[nodiscard]] BlockSource& get_blocks() const { return blocks_; }
   [[nodiscard]] SegmentLog& get_log() const { return *log_; }
   [[nodiscard]] TimeSlicer& get_slicer() const { return *slicer_; }
   [[nodiscard]] const Counters& get_counters() const { return counters_; }
 
-  // Returns null unless the page is in memory.
-  SharedPage find_page(BlockAddress address);
+  // Returns null unless the page is in memory. The result is valid until the next call or until the
+  // caller suspends.
+  const TreePage* find_page(BlockAddress address, CachePriority priority);
   Task<Result<SharedPage>> load_page(BlockPointer pointer, CachePriority priority);
 
   Result<BlockPointer> write_page(SharedPage page, BlockTag tag, CachePriority priority);
@@ -50,6 +50,12 @@ class PageStore {
     CachePriority priority;
   };
 
+  struct RecentPage {
+    BlockAddress address = 0;
+    SharedPage page;
+  };
+
+  SharedPage find_shared_page(BlockAddress address);
   void start_read(BlockPointer pointer, CachePriority priority);
   void insert_page(BlockAddress address, SharedPage page, CachePriority priority);
 
@@ -57,6 +63,10 @@ class PageStore {
   PageCache& cache_;
   SegmentLog* log_ = nullptr;
   TimeSlicer* slicer_ = nullptr;
+  // Direct-mapped. Every lookup passes the top pages, whose locks and reference counts would move
+  // between the threads' cores. The size is 0 or a power of two.
+  std::vector<RecentPage> recent_pages_;
+  SharedPage last_found_page_;
   // Of this transaction. They are not readable from the disks yet, so they cannot be evicted.
   absl::btree_map<BlockAddress, WrittenPage> written_pages_;
   std::vector<BlockAddress> freed_addresses_;
