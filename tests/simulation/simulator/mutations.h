@@ -9,6 +9,7 @@ namespace pairstore::simulation {
 // The arguments of is_mutation_enabled() in src/. docs/simulator.md describes each.
 inline constexpr auto kMutations = std::to_array<Mutation>({
     "backlog-limit",
+    "checkpoint-pins",
     "data-disk-generation",
     "disk-log-wait",
     "disk-pool-check",

@@ -41,6 +41,7 @@ TEST(SeedTest, RandomFaultsReachTheRareBranches) {
                                             "shelf.sync_after_failure",
                                             "store.checkpoint_rolled_back",
                                             "store.layers_merged",
+                                            "store.read_repeated_on_worker",
                                             "store.segment_collected",
                                             "stripes.rebuild_interrupted",
                                             "stripes.repair_on_read",
