@@ -3,12 +3,10 @@
 
 #include "base/test_hooks.h"
 #include "simulation/simulator/stored_records.h"
+#include "unit/simulator/scenario.h"
 
 namespace pairstore::simulation {
 namespace {
-
-using std::chrono_literals::operator""ms;
-using std::chrono_literals::operator""s;
 
 constexpr uint64_t kTransferJournalSize = 64 * kMiB;
 constexpr uint64_t kTransferWriteSize = 64 * kKiB;
@@ -415,6 +413,30 @@ TEST(BacklogLimitTest, AMirroredPoolUsesItsWholeJournalOnSlowShelves) {
   pair.write_bytes(kFilledBytes);
   EXPECT_EQ(get_test_hooks().probe_counts["backlog.read_rate_measured"], 0);
   EXPECT_EQ(get_test_hooks().probe_counts["write.paced"], 0);
+}
+
+TEST(BacklogLimitTest, TheCheckedWorkloadSurvivesTheLimitAndATakeover) {
+  for (uint64_t seed = 0; seed < kVariantCount; ++seed) {
+    Profile profile = make_profile(seed);
+    profile.cluster.config.settings.journal.sync = true;
+    profile.cluster.config.pairs[0].journal_size_bytes = 16 * kMiB;
+    profile.fault_mode = FaultMode::kOverlapping;
+    profile.large_request_probability = 0.4;
+    Scenario scenario(profile, kNoMutation);
+    scenario.cluster.set_pair_link_cut(true);
+    scenario.run_until_probe("mirror.stale_is_durable");
+    scenario.run_until_probe("checkpoint.committed");
+    scenario.set_checkpoints_blocked(true);
+    scenario.set_shelf_conditions({.bytes_per_second = 200 * kKiB});
+    const uint64_t& limit_count = get_test_hooks().probe_counts["backlog.limited"];
+    for (size_t count = 0; count < 60 && limit_count < 3; ++count) scenario.run_burst(1s);
+    EXPECT_GE(limit_count, 3) << "seed " << seed;
+    scenario.owner.power_off();
+    EXPECT_TRUE(scenario.cluster.poll_until([&] { return scenario.cluster.find_owner() == 1; }));
+    scenario.set_shelf_conditions({});
+    scenario.set_checkpoints_blocked(false);
+    EXPECT_EQ(scenario.finish_run().violation, std::nullopt) << "seed " << seed;
+  }
 }
 
 TEST(BacklogLimitTest, WritesResumeWhenTheMirrorReturns) {
