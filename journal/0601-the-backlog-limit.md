@@ -19,6 +19,16 @@ during a shelf's freeze would stop all writes.
 In the simulator, that takeover now stays under 15 s. A survivor with small writes on 200 MiB/s shelves is never paced, and neither is a mirrored pool
 on 1 MiB/s shelves.
 
+With real processes, set up as in [0600](0600-a-log-that-is-never-copied.md#measurements) but with a 128 MiB ring, the link was cut, a host wrote
+for 25 s on shelves of 3 MiB/s, and the owner was killed. The six runs ran at the same time. The second row includes the gains of 0600.
+
+| Build | Journal at the kill (MiB) | Pause (s) |
+|---|---|---|
+| f8caeae | 72, 72, 72 | 48.1, 48.2, 48.2 |
+| Now | 17, 18, 20 | 8.4, 8.7, 9.4 |
+
+The price is in the journal column: with checkpoints stalled, the host could write only a quarter as much.
+
 ## Limits
 
 A new owner assumes that its partner has the records up to the takeover. That is wrong only after a second failure.
