@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kReceiveSize = 256 * kKiB;
 // From this size, copying a send into the output queue costs more than a system call of its own.
 constexpr size_t kDirectSendSize = 32 * kKiB;
+// Smaller sends are written once this much is queued, while it is still in the L2 cache.
+constexpr size_t kSendBatchSize = 256 * kKiB;
 
 class SocketStream final : public DetachableStream, private EventSource {
  public:
@@ -74,11 +76,17 @@ class SocketStream final : public DetachableStream, private EventSource {
       sent_size -= skipped_size;
       output_.append_bytes(part.subspan(skipped_size));
     }
+    if (const size_t size = output_.get_size(); size >= kSendBatchSize && is_writable()) {
+      write_to_socket({});
+      batched_size_ += size - output_.get_size();
+    }
     is_drain_expected_ = true;
     schedule_flush();
   }
 
-  [[nodiscard]] size_t get_queued_bytes() const override { return output_.get_size(); }
+  [[nodiscard]] size_t get_queued_bytes() const override {
+    return output_.get_size() + batched_size_;
+  }
 
   [[nodiscard]] std::string get_peer_host() const override {
     SocketAddress peer;
@@ -193,6 +201,7 @@ class SocketStream final : public DetachableStream, private EventSource {
   }
 
   void flush_output() override {
+    batched_size_ = 0;
     if (state_ != State::kConnected) return;
     if (is_writable() && output_.get_size() > 0) write_to_socket({});
     const bool is_drained = output_.get_size() == 0;
@@ -249,6 +258,9 @@ class SocketStream final : public DetachableStream, private EventSource {
   StreamHandler* handler_ = nullptr;
   std::shared_ptr<ByteQueue> input_;  // Shared, because handle_data() may destroy this object.
   ByteQueue output_;
+  // Bytes that batches have written in this iteration. They count as queued until its end, so that
+  // a caller that sends until the queue is full returns to the loop however fast the peer reads.
+  size_t batched_size_ = 0;
   std::unique_ptr<Timer> notification_timer_;
   State state_ = State::kConnecting;
   bool is_paused_ = false;

@@ -10,6 +10,8 @@ constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 // Per stream and iteration, so that a peer cannot occupy the loop with tiny records or key updates.
 // OpenSSL reads twice for each record.
 constexpr int kMaxTransportReadCount = 256;
+// The handler gets the plaintext of this much ciphertext at a time, while it is in the L2 cache.
+constexpr size_t kDecryptionBatchSize = 64 * kKiB;
 
 class TlsStream final : public DetachableStream, private StreamHandler {
  public:
@@ -144,36 +146,45 @@ class TlsStream final : public DetachableStream, private StreamHandler {
   }
 
   size_t handle_data(ByteSpan data) override {
-    ciphertext_ = data;
-    const Status status = decrypt_input();
-    const size_t consumed_size = data.size() - std::exchange(ciphertext_, {}).size();
-    if (!status) is_established_ = false;
-    if (status && !is_established_ && SSL_is_init_finished(session_.get()) == 1) {
-      is_established_ = true;
-      flush_output();
+    size_t consumed_size = 0;
+    transport_read_count_ = 0;
+    while (transport_read_count_ < kMaxTransportReadCount) {
+      const size_t batch_size = std::min(data.size() - consumed_size, kDecryptionBatchSize);
+      ciphertext_ = data.subspan(consumed_size, batch_size);
+      const Status status = decrypt_input();
+      consumed_size += batch_size - std::exchange(ciphertext_, {}).size();
+      if (!status) is_established_ = false;
+      if (status && !is_established_ && SSL_is_init_finished(session_.get()) == 1) {
+        is_established_ = true;
+        flush_output();
+      }
+      if (!deliver_input()) return consumed_size;
+      if (!status) {
+        handle_close(status.error());
+        return consumed_size;
+      }
+      if (consumed_size == data.size() || is_paused_ || resume_timer_->is_pending()) {
+        return consumed_size;
+      }
     }
-    if (!deliver_input()) return consumed_size;
-    if (!status) {
-      handle_close(status.error());
-    } else if (consumed_size < data.size() && !is_paused_ && !resume_timer_->is_pending()) {
-      // Resuming presents the rest again in the next iteration.
-      transport_->set_reading_paused(true);
-      transport_->set_reading_paused(false);
-    }
+    // Resuming presents the rest again in the next iteration.
+    transport_->set_reading_paused(true);
+    transport_->set_reading_paused(false);
     return consumed_size;
   }
 
+  // OpenSSL does not read ahead and each call returns a whole record, so it retains no plaintext.
   Status decrypt_input() {
-    transport_read_count_ = 0;
-    while (true) {
+    while (!ciphertext_.empty()) {
       const MutableByteSpan space = input_->prepare_bytes(ciphertext_.size() + kRecordSize);
       size_t size = 0;
       const int result = SSL_read_ex(session_.get(), space.data(), space.size(), &size);
       input_->commit_bytes(result == 1 ? size : 0);
       if (result == 1) continue;
-      if (BIO_should_read(SSL_get_rbio(session_.get())) != 0) return {};
+      if (BIO_should_read(SSL_get_rbio(session_.get())) != 0) break;
       return std::unexpected(make_tls_error());
     }
+    return {};
   }
 
   // Returns false if the handler has destroyed this object.

@@ -92,6 +92,42 @@ TEST_F(TlsStreamTest, DeliversManyTinyRecordsInSeveralIterationsBeforeTheClose) 
   EXPECT_LE(largest_size, 128);
 }
 
+TEST_F(TlsStreamTest, PassesALargeSendOnInBatches) {
+  connect_peers();
+  size_t largest_size = 0;
+  server_.on_data = [&](size_t size) {
+    largest_size = std::max(largest_size, size);
+    return size;
+  };
+  client_.send_text(std::string(kMiB, 'x'));
+  // Callers bound their work per iteration by this size, so it includes the written batches.
+  EXPECT_GE(client_.stream->get_queued_bytes(), kMiB);
+  ASSERT_TRUE(run_until([&] { return server_.received.size() == kMiB; }));
+  EXPECT_LE(largest_size, 80 * kKiB);
+  EXPECT_EQ(client_.stream->get_queued_bytes(), 0);
+  EXPECT_EQ(client_.drain_count, 1);
+}
+
+TEST_F(TlsStreamTest, PauseBetweenBatchesLosesNoInputBeforeTheClose) {
+  connect_peers();
+  std::string expected;
+  while (expected.size() < kMiB) expected += std::to_string(expected.size());
+  bool is_paused = false;
+  server_.on_data = [&](size_t size) {
+    EXPECT_FALSE(std::exchange(is_paused, true));
+    server_.stream->set_reading_paused(true);
+    return size;
+  };
+  client_.send_text(expected);
+  ASSERT_TRUE(run_until([&] {
+    if (client_.stream && client_.stream->get_queued_bytes() == 0) client_.stream.reset();
+    is_paused = false;
+    server_.stream->set_reading_paused(false);
+    return server_.close_error.has_value();
+  }));
+  EXPECT_TRUE(server_.received == expected);
+}
+
 TEST_F(TlsStreamTest, RepeatedPausesDoNotAccumulateInput) {
   connect_peers();
   size_t largest_size = 0;
