@@ -12,6 +12,7 @@ from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.redundancy import wait_for_redundancy
 from harness.releases import ONLY_PREVIOUS_RELEASE
+from harness.waiting import wait_until
 
 pytestmark = ONLY_PREVIOUS_RELEASE
 
@@ -101,6 +102,28 @@ def test_half_upgraded_pair_survives_the_crash_of_either_controller(
         wait_for_progress(cluster, writers)
     for writer in writers:
         writer.verify_contents()
+
+
+def test_old_controller_loads_a_checkpoint_with_a_new_managers_move(
+        unstarted_cluster, unstarted_released):
+    cluster, released = unstarted_cluster, unstarted_released.start(settings=DEPLOYED_SETTINGS)
+    contents = b"a" * (1 << 20)
+    with Gateway(released, [released.create_volume("data")]) as gateway:
+        gateway.connect("data").pwrite(contents, 0)
+    cluster.run_dev("kill", "pair0-a", "manager")
+    cluster.run_dev("start", "pair0-a", "manager")
+    wait_for_redundancy(cluster)
+    cluster.run("takeover", "pair0-b")
+    cluster.run("volume", "move", "data", "--to=pair0-b", "--max-bandwidth=16K", "--no-wait")
+    wait_until(lambda: cluster.run_json("move", "list")["moves"][0]["total_bytes"])
+
+    cluster.run_dev("kill", "pair0-b")
+    released.run_dev("start", "pair0-b")
+    wait_for_redundancy(cluster)
+    cluster.run_dev("kill", "pair0-a")
+    cluster.wait_for_pools(state="online", current_owner="pair0-b")
+    with Gateway(cluster, ["data"]) as gateway:
+        assert gateway.connect("data").pread(len(contents), 0) == contents
 
 
 def test_old_controller_loads_a_checkpoint_after_a_gateways_session_has_expired(
