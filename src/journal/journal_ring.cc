@@ -33,11 +33,13 @@ void JournalRing::set_backlog_limit(uint64_t offset, std::optional<uint64_t> max
 }
 
 void JournalRing::reset(const JournalPosition& position) {
+  pins_.wait_for_release();
   head_ = tail_ = position;
   live_records_.clear();
 }
 
 void JournalRing::truncate_prefix(const JournalPosition& position) {
+  pins_.wait_for_release(position.offset);
   PAIRSTORE_CHECK(contains(position));
   live_records_.erase(live_records_.begin(),
                       live_records_.begin() + static_cast<ptrdiff_t>(position.lsn - tail_.lsn));
@@ -45,6 +47,7 @@ void JournalRing::truncate_prefix(const JournalPosition& position) {
 }
 
 void JournalRing::truncate_suffix(const JournalPosition& position) {
+  pins_.wait_for_release();
   PAIRSTORE_CHECK(contains(position));
   live_records_.resize(position.lsn - tail_.lsn);
   head_ = position;
@@ -180,6 +183,7 @@ ChecksummedRange JournalRing::get_sector_range(uint64_t offset, size_t sector_co
 }
 
 void JournalRing::restore_bytes(uint64_t offset, ByteSpan bytes) {
+  pins_.wait_for_release();
   if (offset >= tail_.offset && offset < head_.offset) copy_into(get_rest_of_lap(offset), bytes);
 }
 

@@ -6,6 +6,7 @@
 
 #include "journal/damage_table.h"
 #include "journal/record.h"
+#include "journal/ring_pins.h"
 
 namespace pairstore {
 
@@ -70,6 +71,10 @@ class JournalRing {
 
   // Returns a prefix of the range [begin_offset, end_offset) that does not wrap.
   [[nodiscard]] ByteSpan get_contiguous_bytes(uint64_t begin_offset, uint64_t end_offset) const;
+  // Keeps the live bytes from begin_offset on from being overwritten. See RingPins::pin_bytes().
+  std::shared_ptr<const void> pin_bytes(uint64_t begin_offset) {
+    return pins_.pin_bytes(begin_offset);
+  }
   // Stores bytes of another copy of the journal. Returns false unless the range is free.
   [[nodiscard]] bool store_bytes(uint64_t offset, ByteSpan bytes);
   // Validates the record at the head and makes it live. Bytes are present up to end_offset.
@@ -121,6 +126,7 @@ class JournalRing {
   // By offset % capacity / kSectorSize. Live sectors do not overlap, so no two share an element.
   UninitializedBytes sector_crcs_;
   DamageTable damage_table_;
+  RingPins pins_;
 };
 
 }  // namespace pairstore

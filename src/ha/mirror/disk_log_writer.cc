@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "ha/mailbox/mailbox.h"
+#include "runtime/shared_send.h"
 
 namespace pairstore {
 namespace {
@@ -171,6 +172,7 @@ void DiskLogWriter::send_writes(size_t shelf_index, OffsetRange& verified_range)
       record_probe("disk_log.meets_damage");
       return;
     }
+    const SharedSend shared(payload[0], ring_.pin_bytes(offset), SharedSend::Release::kPromptly);
     const ShelfRequest request{.offset = offset % ring_.get_capacity(),
                                .disk_index = kLogDiskIndex,
                                .opcode = ShelfOpcode::kWriteDurable};

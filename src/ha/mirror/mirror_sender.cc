@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "ha/mirror/mirror_protocol.h"
+#include "runtime/shared_send.h"
 
 namespace pairstore {
 namespace {
@@ -77,6 +78,7 @@ void MirrorSender::send_backlog() {
           {.code = ErrorCode::kCorruption, .message = "the owner's journal awaits a repair"});
       return;
     }
+    const SharedSend shared(bytes, ring_.pin_bytes(sent_offset_), SharedSend::Release::kPromptly);
     send_append(bytes);
   }
 }
