@@ -7,6 +7,8 @@ namespace {
 constexpr uint64_t kLoadDecayDivisor = 16;
 // The lightest streams stay on the loop, where their latency is lowest, up to about 100 MB/s.
 constexpr uint64_t kMaxInlineLoad = 16 * kMiB;
+// A loop that is overloaded in spite of its threads keeps little more than its heartbeats.
+constexpr uint64_t kMaxOverloadedInlineLoad = 2 * kMiB;
 // Streams move between threads whose loads differ by this fraction of the higher one.
 constexpr uint64_t kImbalanceDivisor = 3;
 
@@ -16,6 +18,9 @@ void IoThreadGroup::place_streams() {
   const TimePoint now = loop_.get_wake_time();
   if (!policy_.has_window_ended(now)) return;
   const bool was_offloading = policy_.is_offloading();
+  const bool is_loop_overloaded =
+      was_offloading &&
+      policy_.is_overload(now, loop_.get_busy_time() - window_start_loop_busy_time_);
   policy_.end_window(now, get_total_busy_time() - window_start_busy_time_);
   if (policy_.is_offloading() || options_.is_forced) {
     // The first sample covers one short window.
@@ -26,7 +31,8 @@ void IoThreadGroup::place_streams() {
     for (MovableStream* stream : streams_) {
       stream->set_load(stream->get_load() * scale * (kLoadDecayDivisor - 1) / kLoadDecayDivisor);
     }
-    offload_streams();
+    const uint64_t max_inline_load = is_loop_overloaded ? kMaxOverloadedInlineLoad : kMaxInlineLoad;
+    offload_streams(options_.is_forced ? 0 : max_inline_load);
     balance_threads();
   } else {
     stop_threads();
@@ -35,6 +41,7 @@ void IoThreadGroup::place_streams() {
     }
   }
   window_start_busy_time_ = get_total_busy_time();
+  window_start_loop_busy_time_ = loop_.get_busy_time();
 }
 
 Duration IoThreadGroup::get_total_busy_time() const {
@@ -62,7 +69,7 @@ void IoThreadGroup::stop_threads() {
   if (std::ranges::none_of(streams_, &MovableStream::get_thread)) threads_.clear();
 }
 
-void IoThreadGroup::offload_streams() {
+void IoThreadGroup::offload_streams(uint64_t max_inline_load) {
   std::vector<MovableStream*> inline_streams;
   uint64_t inline_load = 0;
   size_t remote_count = 0;
@@ -81,7 +88,6 @@ void IoThreadGroup::offload_streams() {
       inline_streams.push_back(stream);
     }
   }
-  const uint64_t max_inline_load = options_.is_forced ? 0 : kMaxInlineLoad;
   if (inline_load <= max_inline_load || remote_count >= kMaxRemoteStreamCount) return;
   start_threads();
   if (threads_.empty()) return;

@@ -33,14 +33,15 @@ class IoThreadGroup {
   [[nodiscard]] Duration get_total_busy_time() const;
   void start_threads();
   void stop_threads();
-  void offload_streams();
+  void offload_streams(uint64_t max_inline_load);
   void balance_threads();
 
   UringRuntime& runtime_;
   EventLoop& loop_;
   IoThreadOptions options_;
   OffloadPolicy policy_;
-  Duration window_start_busy_time_{};
+  Duration window_start_busy_time_{};  // Of the loop and the threads.
+  Duration window_start_loop_busy_time_{};
   MovableStream::Registry streams_;
   std::vector<Thread> threads_;
 };

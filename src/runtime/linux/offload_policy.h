@@ -20,12 +20,15 @@ class OffloadPolicy {
     return now - window_start_time_ >= (is_offloading_ ? kOffloadedWindow : kInlineWindow);
   }
 
+  // True if busy_time is more than one thread sustains in the window that ends now.
+  [[nodiscard]] bool is_overload(TimePoint now, Duration busy_time) const {
+    return to_seconds(busy_time) >= kMinOverloadedCoreCount * to_seconds(now - window_start_time_);
+  }
+
   // busy_time is that of the loop and its I/O threads during the window that ends now.
   void end_window(TimePoint now, Duration busy_time) {
-    const double busy_core_count =
-        to_seconds(busy_time) / to_seconds(now - std::exchange(window_start_time_, now));
-    overloaded_window_count_ =
-        busy_core_count >= kMinOverloadedCoreCount ? overloaded_window_count_ + 1 : 0;
+    overloaded_window_count_ = is_overload(now, busy_time) ? overloaded_window_count_ + 1 : 0;
+    window_start_time_ = now;
     if (overloaded_window_count_ >= kMinOverloadedWindowCount) hold_end_time_ = now + kHoldDuration;
     is_offloading_ = now < hold_end_time_;
   }
