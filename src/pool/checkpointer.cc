@@ -13,6 +13,10 @@ constexpr size_t kMaxPendingReadCount = 64;
 constexpr size_t kBlocksPerYield = 32;
 // The disks first serve the requests that have accumulated during the takeover.
 constexpr Duration kMaxStartDelay = std::chrono::milliseconds(30);
+// A burst defers checkpoints only while the journal is well below the fill that delays writes.
+constexpr double kMaxDeferringFillPriority = 0.8;
+// Outlasts the next two windows, one of which may fall short by chance.
+constexpr Duration kBurstDeferral = 3 * BurstDetector::kWindow;
 
 }  // namespace
 
@@ -24,6 +28,18 @@ Checkpointer::Checkpointer(Dependencies dependencies)
 void Checkpointer::request_checkpoint() {
   is_requested_ = true;
   condition_.notify_all();
+}
+
+// The journal absorbs a burst, which then has the shelves and their links to itself.
+void Checkpointer::record_request(const HostRequest& request) {
+  priority_.record_request(request);
+  if (request.opcode == HostOpcode::kWrite &&
+      bursts_.record_write(request.length, dependencies_.clock.get_wake_time()) &&
+      CheckpointPriority::get_fill_priority(dependencies_.state.get_ring()) <
+          kMaxDeferringFillPriority) {
+    record_probe("checkpoint.deferred");
+    dependencies_.store.defer_writes(kBurstDeferral);
+  }
 }
 
 void Checkpointer::handle_seal() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pool/burst_detector.h"
 #include "pool/checkpoint_priority.h"
 #include "pool/journal_writer.h"
 #include "runtime/condition.h"
@@ -23,6 +24,8 @@ class Checkpointer {
 
   // Ensures a checkpoint that starts after this call and covers the whole journal.
   void request_checkpoint();
+  // Call for each host request that is admitted.
+  void record_request(const HostRequest& request);
   void handle_seal();
   void handle_commit();
   [[nodiscard]] CheckpointPriority& get_priority() { return priority_; }
@@ -44,6 +47,7 @@ class Checkpointer {
 
   Dependencies dependencies_;
   CheckpointPriority priority_;
+  BurstDetector bursts_;
   bool is_requested_ = false;
   std::optional<uint64_t> awaited_commit_offset_;
   size_t pending_read_count_ = 0;

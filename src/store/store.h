@@ -175,6 +175,9 @@ class Store {
   // BlockWrite::checksum does not match, or too many writes have inherited_sectors.
   virtual Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) = 0;
 
+  // No checkpoint starts a disk write for this long.
+  virtual void defer_writes(Duration duration) = 0;
+
   // The root last returned is committed: reads switch to it, and space that only the previous root
   // refers to can be reused.
   virtual void confirm_checkpoint() = 0;

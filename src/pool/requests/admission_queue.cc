@@ -176,7 +176,7 @@ uint64_t AdmissionQueue::release_front_request(LimitedVolume& volume, TimePoint 
 
 void AdmissionQueue::admit_request(QueuedRequest& request, uint64_t weight) {
   const HostRequest& header = request.context.request;
-  dependencies_.checkpointer.get_priority().record_request(header);
+  dependencies_.checkpointer.record_request(header);
   if (header.opcode == HostOpcode::kRead) {
     clock_.request_polling();
     dependencies_.read_path.handle_read(request.context);

@@ -26,6 +26,7 @@ class LogStore final : public Store {
   Task<std::vector<BlockSharing>> find_block_sharing(BlockRange range) override;
   Task<ExclusiveBlockCounts> count_exclusive_blocks(uint64_t position) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
+  void defer_writes(Duration duration) override { array_->defer_writes(duration); }
   void confirm_checkpoint() override;
   void handle_disk_state_change() override;
   Status discard_unreadable_data() override;

@@ -97,6 +97,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
 
   Task<> begin_checkpoint() override { return writer_.begin_checkpoint(); }
   void set_priority(double priority) override { writer_.set_priority(priority); }
+  void defer_writes(Duration duration) override { writer_.defer_writes(duration); }
 
   void create_segment(SegmentId segment_id, SegmentWidth width) override {
     table_.create_segment(segment_id, width, environment_.runtime.generate_random());

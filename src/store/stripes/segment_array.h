@@ -135,6 +135,8 @@ class SegmentArray : public DiskManager, public BlockSource {
   virtual Task<> begin_checkpoint() = 0;
   // See CheckpointBatch::priority.
   virtual void set_priority(double priority) = 0;
+  // See Store::defer_writes().
+  virtual void defer_writes(Duration duration) = 0;
   // Requires get_free_segment_count() > 0. If too few disks are available, flush() fails.
   virtual void create_segment(SegmentId segment_id, SegmentWidth width) = 0;
   // Copies a prefix of blocks to the segment, appends their pointers to `pointers`, and returns the

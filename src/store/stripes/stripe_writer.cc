@@ -19,7 +19,8 @@ StripeWriter::StripeWriter(Clock& clock, const DiskTable& disks)
     : clock_(clock),
       disks_(disks),
       progress_(clock),
-      send_timer_(clock.create_timer([this] { send_finished_groups(); })) {}
+      send_timer_(clock.create_timer([this] { send_finished_groups(); })),
+      deferral_timer_(clock.create_timer([this] { schedule_send(); })) {}
 
 Task<> StripeWriter::begin_checkpoint() {
   if (disks_of_failed_attempt_ == disks_.get_usable_disks()) {
@@ -106,7 +107,7 @@ void StripeWriter::finish_group(SegmentId segment_id) {
 
 bool StripeWriter::can_send() const {
   // The columns of a failed attempt are discarded.
-  return !finished_groups_.empty() &&
+  return !finished_groups_.empty() && !deferral_timer_->is_pending() &&
          (attempt_->in_flight_bytes < window_.get_size() || !attempt_->status);
 }
 

@@ -16,6 +16,7 @@ class StripeWriter {
 
   Task<> begin_checkpoint();
   void set_priority(double priority) { window_.start_checkpoint(priority); }
+  void defer_writes(Duration duration) { deferral_timer_->start(duration); }
   size_t append_blocks(const SegmentPointer& segment, std::span<const BlockAppend> blocks,
                        std::vector<BlockPointer>& pointers);
   void finish_stripe(SegmentId segment_id);
@@ -63,6 +64,7 @@ class StripeWriter {
   size_t next_column_ = 0;  // Of the first finished group.
   std::vector<std::unique_ptr<StripeBuffer>> free_buffers_;
   std::unique_ptr<Timer> send_timer_;
+  std::unique_ptr<Timer> deferral_timer_;  // No write starts while it is pending.
 };
 
 }  // namespace pairstore::stripes

@@ -292,6 +292,10 @@ Task<Result<std::string>> StoreProxy::write_checkpoint(const CheckpointBatch& ba
   co_return result.first;
 }
 
+void StoreProxy::defer_writes(Duration duration) {
+  loop_.post_to_worker([this, duration] { backend_->store->defer_writes(duration); });
+}
+
 void StoreProxy::confirm_checkpoint() {
   confirmed_view_ = std::exchange(unconfirmed_view_, nullptr);
   switch_view(confirmed_view_);

@@ -40,6 +40,7 @@ class StoreProxy final : public Store, private DiskManager {
   Task<std::vector<BlockSharing>> find_block_sharing(BlockRange range) override;
   Task<ExclusiveBlockCounts> count_exclusive_blocks(uint64_t position) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
+  void defer_writes(Duration duration) override;
   void confirm_checkpoint() override;
   void handle_disk_state_change() override;
 
