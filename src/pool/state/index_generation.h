@@ -73,6 +73,7 @@ class IndexGeneration {
   using GroupKey = std::pair<VolumeId, uint64_t /*block_index / kBlocksPerGroup*/>;
   static constexpr uint64_t kBlocksPerGroup = 64;
 
+  void add_to_group(const BlockKey& key) const;
   void add_zeroed_blocks(VolumeId volume_id, uint64_t first_block, uint64_t end_block);
   [[nodiscard]] bool is_zeroed(const BlockKey& key) const;
 
@@ -80,7 +81,9 @@ class IndexGeneration {
   absl::flat_hash_set<VolumeId> operand_ids_;
   absl::btree_map<BlockKey, uint64_t> zeroed_ranges_;  // First block to end block. Disjoint.
   absl::flat_hash_map<BlockKey, BlockRefs> blocks_;
-  absl::btree_map<GroupKey, uint64_t> group_masks_;  // The keys of blocks_ as bits. None is 0.
+  // The keys of blocks_ as bits, of which no mask is 0. The first find_blocks() builds it, so that
+  // plain writes do not pay for it.
+  mutable std::optional<absl::btree_map<GroupKey, uint64_t>> group_masks_;
 };
 
 }  // namespace pairstore
