@@ -27,6 +27,17 @@ TEST_F(StripeWriteTest, FullStripesAreWrittenWithoutReadsInLargeTransfers) {
   EXPECT_THAT(list_defects(), IsEmpty());
 }
 
+TEST_F(StripeWriteTest, DeferredWritesStartWhenTheDeferralEnds) {
+  array_->defer_writes(milliseconds(100));
+  const Task<Status> commit = try_commit_blocks(100, SegmentWidth::kAvailableDisks);
+  bed_.run_for(milliseconds(90));
+  EXPECT_EQ(disks_.get_counters().write_count, 0);
+  bed_.run_for(milliseconds(100));
+  EXPECT_FALSE(commit.is_running());
+  EXPECT_EQ(blocks_.size(), 100);
+  expect_all_blocks_readable();
+}
+
 TEST_F(StripeWriteTest, RestoreNeedsNoReadsAndClosesTheSegments) {
   commit_blocks(10);
   reopen_array();
