@@ -8,6 +8,7 @@ namespace {
 // Below this many cores per pool, a further thread only adds hand-offs.
 constexpr size_t kCoresPerIoThread = 4;
 constexpr size_t kMaxIoThreadCount = 4;
+constexpr size_t kMaxReaderCount = 3;
 constexpr size_t kForcedIoThreadCount = 2;
 
 }  // namespace
@@ -19,7 +20,7 @@ ThreadPlan plan_threads(const PoolLocator& pool, size_t core_count) {
   const size_t cores_per_pool = core_count / pool.get_pair().pools.size();
   const size_t io_count = std::clamp(cores_per_pool / kCoresPerIoThread,
                                      is_forced ? kForcedIoThreadCount : 0, kMaxIoThreadCount);
-  return {.reader_count = divide_rounding_up(io_count, 2),
+  return {.reader_count = std::min(io_count, kMaxReaderCount),
           .pool_loop_io = {.thread_count = io_count, .is_forced = is_forced},
           .worker_io = {.thread_count = io_count / 2, .is_forced = is_forced},
           .shelf_io = {.thread_count = io_count / 2, .is_forced = is_forced}};
