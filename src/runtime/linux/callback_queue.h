@@ -27,6 +27,8 @@ class CallbackQueue {
   // A blocked loop runs callback only after something else has woken it.
   void push_callback(Callback<> callback);
   void wake_blocked_loop();
+  // True if the loop is blocked and has been given nothing to do.
+  [[nodiscard]] bool is_loop_idle() const { return is_loop_blocked_ && !has_callbacks(); }
 
   // For the loop.
   [[nodiscard]] int get_descriptor() const { return event_.get(); }

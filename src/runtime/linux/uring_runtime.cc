@@ -55,8 +55,7 @@ class LinuxRuntime final : public UringRuntime {
   }
 
   void run_until(const std::function<bool()>& is_done) override {
-    while (!is_done())
-      run_iteration(progress_counter_ != nullptr ? kProgressInterval : kMaxIdleWait);
+    while (!is_done()) run_iteration(prepare_wait());
   }
 
   void stop() override {
@@ -152,9 +151,11 @@ class LinuxRuntime final : public UringRuntime {
     if (!worker) return forward_error(worker);
     // NOLINTNEXTLINE(*-static-cast-downcast): create() returns no other type.
     auto& runtime = static_cast<LinuxRuntime&>(**worker);
-    runtime.counter_for_parent_ =
-        workers_.add_worker(runtime.loop_.get_iteration_meter(), get_time());
-    runtime.set_progress_counter(runtime.counter_for_parent_.get());
+    runtime.progress_for_parent_ =
+        std::make_shared<WorkerMonitor::Progress>(runtime.callback_queue_);
+    runtime.set_progress_counter(&runtime.progress_for_parent_->counter);
+    workers_.add_worker(runtime.progress_for_parent_, runtime.loop_.get_iteration_meter(),
+                        get_time());
     return start_worker_thread(*this, std::move(*worker));
   }
 
@@ -174,6 +175,16 @@ class LinuxRuntime final : public UringRuntime {
                                                 bool is_paused) {
     if (!io_threads_) return stream;
     return io_threads_->add_stream(std::move(stream), is_paused);
+  }
+
+  // Returns how long the loop may block without being taken for hung.
+  Duration prepare_wait() {
+    if (!progress_for_parent_)
+      return progress_counter_ != nullptr ? kProgressInterval : kMaxIdleWait;
+    const bool has_workers = workers_.has_workers();
+    if (progress_for_parent_->has_workers != has_workers)
+      progress_for_parent_->has_workers = has_workers;
+    return has_workers ? kProgressInterval : kMaxIdleWait;
   }
 
   void run_iteration(Duration max_wait) {
@@ -196,8 +207,7 @@ class LinuxRuntime final : public UringRuntime {
   std::atomic<uint64_t>* progress_counter_ = nullptr;
   TimePoint next_progress_time_;
   WorkerMonitor workers_;
-  std::shared_ptr<WorkerMonitor::ProgressCounter>
-      counter_for_parent_;  // Null unless it is a worker.
+  std::shared_ptr<WorkerMonitor::Progress> progress_for_parent_;  // Null unless it is a worker.
   std::optional<IoThreadGroup> io_threads_;
 };
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <vector>
 
+#include "runtime/linux/callback_queue.h"
 #include "runtime/linux/iteration_meter.h"
 
 namespace pairstore {
@@ -11,26 +11,37 @@ namespace pairstore {
 // Lets an event loop include its workers in hang detection and in its longest iteration.
 class WorkerMonitor {
  public:
-  using ProgressCounter = std::atomic<uint64_t>;
+  // What a worker publishes. It need not wake for that unless it has workers itself.
+  struct Progress {
+    explicit Progress(std::shared_ptr<const CallbackQueue> worker_queue)
+        : queue(std::move(worker_queue)) {}
 
-  // The worker must increment the result, and destroy it when it stops.
-  std::shared_ptr<ProgressCounter> add_worker(std::shared_ptr<const IterationMeter> meter,
-                                              TimePoint now) {
+    std::shared_ptr<const CallbackQueue> queue;
+    std::atomic<uint64_t> counter = 0;
+    std::atomic<bool> has_workers = false;
+  };
+
+  // The worker is monitored until it destroys progress.
+  void add_worker(const std::shared_ptr<const Progress>& progress,
+                  std::shared_ptr<const IterationMeter> meter, TimePoint now) {
     std::erase_if(workers_, [now](const Worker& worker) {
-      return worker.counter.expired() &&
+      return worker.progress.expired() &&
              worker.meter->get_longest_iteration(now) == Duration::zero();
     });
-    auto counter = std::make_shared<ProgressCounter>();
-    workers_.push_back({.meter = std::move(meter), .counter = counter});
-    return counter;
+    workers_.push_back({.meter = std::move(meter), .progress = progress});
   }
 
-  // Returns true if every worker has made progress since this last returned true.
+  [[nodiscard]] bool has_workers() const {
+    return std::ranges::any_of(workers_,
+                               [](const Worker& worker) { return !worker.progress.expired(); });
+  }
+
+  // Returns true if every worker is idle, or has made progress since this last returned true.
   bool poll_progress() {
-    const bool has_progress = std::ranges::all_of(
-        workers_, [](const Worker& worker) { return worker.read_counter() != worker.seen_count; });
-    if (!has_progress) return false;
-    for (Worker& worker : workers_) worker.seen_count = worker.read_counter().value_or(0);
+    if (!std::ranges::all_of(workers_, &Worker::is_responsive)) return false;
+    for (Worker& worker : workers_) {
+      if (const auto progress = worker.progress.lock()) worker.seen_count = progress->counter;
+    }
     return true;
   }
 
@@ -44,15 +55,14 @@ class WorkerMonitor {
 
  private:
   struct Worker {
-    // Returns nullopt if the worker has stopped.
-    [[nodiscard]] std::optional<uint64_t> read_counter() const {
-      const auto locked_counter = counter.lock();
-      if (!locked_counter) return std::nullopt;
-      return locked_counter->load(std::memory_order_relaxed);
+    [[nodiscard]] bool is_responsive() const {
+      const auto current = progress.lock();
+      return !current || current->counter != seen_count ||
+             (!current->has_workers && current->queue->is_loop_idle());
     }
 
     std::shared_ptr<const IterationMeter> meter;
-    std::weak_ptr<const ProgressCounter> counter;
+    std::weak_ptr<const Progress> progress;
     uint64_t seen_count = 0;
   };
 

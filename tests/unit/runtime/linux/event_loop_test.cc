@@ -119,6 +119,30 @@ TEST_F(EventLoopTest, ProgressCounterStopsWhileAnyWorkerHangs) {
   EXPECT_TRUE(run_until([&] { return counter >= counter_at_hang + 4; }));
 }
 
+TEST_F(EventLoopTest, ProgressCounterStopsWhileTheWorkerOfAnIdleWorkerHangs) {
+  std::atomic<uint64_t> counter = 0;
+  runtime_->set_progress_counter(&counter);
+  std::atomic<bool> is_hanging = false;
+  const auto worker = runtime_->start_worker().value();
+  std::unique_ptr<WorkerLoop> inner_worker;
+  worker->run_on_worker([&] {
+    inner_worker = worker->get_runtime().start_worker().value();
+    inner_worker->post_to_worker([&] {
+      is_hanging = true;
+      is_hanging.wait(true);
+    });
+  });
+  EXPECT_TRUE(run_until([&] { return is_hanging.load(); }));
+
+  const uint64_t counter_at_hang = counter;
+  run_for(std::chrono::milliseconds(300));
+  EXPECT_LE(counter, counter_at_hang + 2);
+  is_hanging = false;
+  is_hanging.notify_one();
+  EXPECT_TRUE(run_until([&] { return counter >= counter_at_hang + 6; }));
+  worker->run_on_worker([&] { inner_worker.reset(); });
+}
+
 TEST_F(EventLoopTest, BootIdIsStableAndRandomValuesDiffer) {
   EXPECT_EQ(runtime_->get_boot_id(), UringRuntime::create().value()->get_boot_id());
   EXPECT_NE(runtime_->generate_random(), runtime_->generate_random());
