@@ -50,7 +50,7 @@ Task<> restart_host(Fault fault) {
 
 // Worker 0 is the store's, and the others are readers. A longer stall would be a hang.
 Task<> stall_thread(Fault fault) {
-  constexpr size_t kMaxWorkerCount = 3;
+  constexpr size_t kMaxWorkerCount = 4;
   const Duration duration = std::min(
       fault.duration, fault.context.cluster.get_pool().get_settings().watchdog.hang_timeout);
   fault.get_controller().get_process().stall_worker(
