@@ -25,6 +25,9 @@ class EventLoop {
   // Waits for at most max_wait, then handles ready descriptors, runs timers and flushes output.
   void run_iteration(Duration max_wait);
 
+  // After a long gap between iterations, on_stall runs before any handler or timer.
+  void set_stall_handler(Callback<> on_stall) { on_stall_ = std::move(on_stall); }
+
   Clock& get_clock() { return timers_; }
   [[nodiscard]] TimePoint get_time() const { return timers_.get_time(); }
   CallbackQueue& get_callback_queue() { return callbacks_; }
@@ -58,6 +61,7 @@ class EventLoop {
   BufferPool disk_buffer_pool_{&disk_buffer_arena_};
   TimerQueue timers_;
   PollPolicy poll_policy_;
+  Callback<> on_stall_;
   TimePoint wake_time_;
   std::atomic<Duration> busy_time_{};
   std::shared_ptr<IterationMeter> iteration_meter_ = std::make_shared<IterationMeter>();

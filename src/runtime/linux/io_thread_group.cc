@@ -34,6 +34,8 @@ void IoThreadGroup::place_streams() {
     const uint64_t max_inline_load = is_loop_overloaded ? kMaxOverloadedInlineLoad : kMaxInlineLoad;
     offload_streams(options_.is_forced ? 0 : max_inline_load);
     balance_threads();
+    // Hang detection takes a blocked thread without callbacks for idle, even if it has input.
+    for (const Thread& thread : threads_) thread.loop->post_to_worker([] {});
   } else {
     stop_threads();
     if (policy_.is_overloaded()) {
@@ -50,6 +52,15 @@ Duration IoThreadGroup::get_total_busy_time() const {
     busy_time += dynamic_cast<const UringRuntime&>(thread.loop->get_runtime()).get_busy_time();
   }
   return busy_time;
+}
+
+// The threads may have stalled with the loop, whose timeouts must not overtake the input in their
+// sockets. A thread polls its sockets between the two calls.
+void IoThreadGroup::wait_for_pending_input() {
+  for (const Thread& thread : threads_) {
+    thread.loop->run_on_worker([] {});
+    thread.loop->run_on_worker([] {});
+  }
 }
 
 // If descriptors are exhausted, the streams use fewer threads.

@@ -15,7 +15,9 @@ class IoThreadGroup {
 
   // loop is that of runtime.
   IoThreadGroup(UringRuntime& runtime, EventLoop& loop, IoThreadOptions options)
-      : runtime_(runtime), loop_(loop), options_(options) {}
+      : runtime_(runtime), loop_(loop), options_(options) {
+    loop_.set_stall_handler([this] { wait_for_pending_input(); });
+  }
 
   std::unique_ptr<Stream> add_stream(std::unique_ptr<DetachableStream> stream, bool is_paused) {
     return std::make_unique<MovableStream>(loop_, streams_, std::move(stream), is_paused);
@@ -31,6 +33,7 @@ class IoThreadGroup {
   };
 
   [[nodiscard]] Duration get_total_busy_time() const;
+  void wait_for_pending_input();
   void start_threads();
   void stop_threads();
   void offload_streams(uint64_t max_inline_load);

@@ -8,7 +8,7 @@ namespace {
 
 // A system call costs about as much as encrypting and sending this many bytes.
 constexpr uint64_t kSystemCallLoad = 8 * kKiB;
-// No handler stops sending or reading for a shorter queue, so its drain is not worth a wake-up.
+// Handlers rarely wait for the drain of a shorter queue, so it is not worth an immediate wake-up.
 constexpr size_t kMinUrgentDrainSize = 64 * kKiB;
 
 }  // namespace

@@ -3,6 +3,11 @@
 #include "runtime/linux/uring_runtime.h"
 
 namespace pairstore {
+namespace {
+
+constexpr Duration kMaxDrainDelay = std::chrono::milliseconds(1);
+
+}  // namespace
 
 // The part of a RemoteStream that runs on the I/O thread.
 class RemoteStream::Pump final : private StreamHandler {
@@ -27,6 +32,11 @@ class RemoteStream::Pump final : private StreamHandler {
 
   void adopt_stream(Runtime& runtime, DetachedStream detached) {
     accepted_bytes_ = detached.output.size();
+    wake_timer_ = runtime.create_timer([this] {
+      if (use_shared_state([](const SharedState& shared) { return shared.is_change_posted; })) {
+        parent_queue_.wake_blocked_loop();
+      }
+    });
     auto stream = dynamic_cast<UringRuntime&>(runtime).adopt_stream(std::move(detached));
     if (!stream) {
       handle_close(stream.error());
@@ -83,12 +93,17 @@ class RemoteStream::Pump final : private StreamHandler {
       return std::exchange(shared.is_change_posted, true);
     });
     if (!is_posted) parent_queue_.push_callback(on_change_);
-    if (is_urgent) parent_queue_.wake_blocked_loop();
+    if (is_urgent) {
+      parent_queue_.wake_blocked_loop();
+    } else if (!wake_timer_->is_pending()) {
+      wake_timer_->start(kMaxDrainDelay);
+    }
   }
 
   CallbackQueue& parent_queue_;
   std::function<void()> on_change_;
   std::unique_ptr<Stream> stream_;  // Null once the connection has ended or is released.
+  std::unique_ptr<Timer> wake_timer_;
   uint64_t accepted_bytes_ = 0;
   bool is_drain_urgent_ = true;  // The parent may be waiting for the output that it has passed on.
   std::atomic<uint64_t> written_bytes_ = 0;

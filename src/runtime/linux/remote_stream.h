@@ -3,9 +3,9 @@
 #include <mutex>
 
 #include "runtime/linux/callback_queue.h"
+#include "runtime/linux/detached_stream.h"
 #include "runtime/linux/input_chunk.h"
 #include "runtime/linux/output_batch.h"
-#include "runtime/linux/detached_stream.h"
 #include "runtime/worker_loop.h"
 
 namespace pairstore {
@@ -28,7 +28,7 @@ class RemoteStream {
 
   [[nodiscard]] WorkerLoop& get_thread() const { return thread_; }
 
-  // Unless is_drain_urgent, the drain of these bytes does not wake a blocked parent.
+  // Unless is_drain_urgent, the drain of these bytes wakes a blocked parent up to 1 ms later.
   void send_bytes(OutputBatch bytes, bool is_drain_urgent);
   [[nodiscard]] size_t get_queued_bytes() const;
 

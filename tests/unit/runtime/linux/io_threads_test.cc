@@ -1,8 +1,10 @@
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "config/private_file.h"
 #include "runtime/linux/io_thread_group.h"
+#include "runtime/shared_send.h"
 #include "runtime/tls/certificates.h"
 #include "unit/runtime/linux/runtime_fixture.h"
 #include "unit/stream_peer.h"
@@ -24,8 +26,10 @@ size_t count_io_threads() {
 // The parameter selects TLS. The tests move the streams themselves.
 class MovableStreamTest : public RuntimeFixture, public testing::WithParamInterface<bool> {
  protected:
+  [[nodiscard]] virtual bool is_forced() const { return false; }
+
   void SetUp() override {
-    runtime_->enable_io_threads({.thread_count = 1});
+    runtime_->enable_io_threads({.thread_count = 1, .is_forced = is_forced()});
     Address address{get_path("socket")};
     if (GetParam()) {
       const CertifiedKey authority = create_authority();
@@ -127,6 +131,18 @@ TEST_P(MovableStreamTest, CountsOutputUntilTheSocketHasTakenIt) {
   EXPECT_EQ(server_.stream->get_queued_bytes(), 0);
 }
 
+TEST_P(MovableStreamTest, DrainOfAShortQueueWakesAnIdleLoop) {
+  client_.stream->set_reading_paused(true);
+  run_remotely_for(milliseconds(50));
+  // The loop blocks before the thread sends.
+  threads_[0]->post_to_worker([] { std::this_thread::sleep_for(milliseconds(50)); });
+  server_.send_text("x");
+  server_.drain_count = 0;
+  const Task<> timeout = sleep_for(*runtime_, std::chrono::seconds(20));
+  ASSERT_TRUE(run_until([&] { return server_.drain_count > 0; }));
+  EXPECT_TRUE(timeout.is_running());
+}
+
 TEST_P(MovableStreamTest, DeliversNoInputAfterItsDestructionAndSendsItsLastOutput) {
   get_movable(server_).move_to_thread(threads_[0].get());
   int call_count = 0;
@@ -166,6 +182,24 @@ TEST_P(MovableStreamTest, PausedSenderLearnsOfTheEnd) {
   EXPECT_EQ(server_.stream->get_queued_bytes(), 0);
 }
 
+TEST_P(MovableStreamTest, HoldsTheOwnerOfSharedBytesUntilTheThreadHasReadThem) {
+  get_movable(server_).move_to_thread(threads_[0].get());
+  std::atomic<bool> is_thread_blocked = true;
+  threads_[0]->post_to_worker([&] { is_thread_blocked.wait(true); });
+  auto text = std::make_shared<std::string>("shared");
+  const std::weak_ptr<std::string> observer = text;
+  {
+    const ByteSpan bytes = view_as_bytes(*text);
+    const SharedSend shared(bytes, std::move(text), SharedSend::Release::kPromptly);
+    server_.stream->send(std::array{view_as_bytes("<"), bytes.subspan(1), view_as_bytes(">")});
+  }
+  EXPECT_FALSE(observer.expired());
+  is_thread_blocked = false;
+  is_thread_blocked.notify_one();
+  while (!observer.expired()) std::this_thread::yield();  // The event loop does not run.
+  EXPECT_TRUE(run_until([&] { return client_.received == "<hared>"; }));
+}
+
 TEST_P(MovableStreamTest, BusyLoopStartsItsThreadsAndAnIdleOneStopsThem) {
   EXPECT_EQ(count_io_threads(), 0);
   bool is_busy = true;
@@ -183,6 +217,29 @@ TEST_P(MovableStreamTest, BusyLoopStartsItsThreadsAndAnIdleOneStopsThem) {
   EXPECT_TRUE(run_until([&] { return count_io_threads() == 0; }));
   EXPECT_EQ(get_movable(server_).get_thread(), nullptr);
   runtime_->set_progress_counter(nullptr);
+}
+
+class ForcedMovableStreamTest : public MovableStreamTest {
+  [[nodiscard]] bool is_forced() const override { return true; }
+};
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutTls, ForcedMovableStreamTest, testing::Bool());
+
+// Both threads sleep as in a frozen process, and the loop resumes first.
+TEST_P(ForcedMovableStreamTest, InputPrecedesATimeoutThatExpiredDuringAStall) {
+  while (!get_movable(server_).get_thread() || !get_movable(client_).get_thread()) {
+    run_for(milliseconds(10));
+  }
+  get_movable(server_).get_thread()->post_to_worker(
+      [] { std::this_thread::sleep_for(milliseconds(400)); });
+  client_.send_text("heartbeat");
+  run_for(milliseconds(1));
+  std::optional<std::string> input_at_timeout;
+  const auto timeout = runtime_->create_timer([&] { input_at_timeout = server_.received; });
+  timeout->start(milliseconds(50));
+  std::this_thread::sleep_for(milliseconds(100));
+  ASSERT_TRUE(run_until([&] { return input_at_timeout.has_value(); }));
+  EXPECT_EQ(input_at_timeout, "heartbeat");
 }
 
 TEST(OffloadPolicyTest, NeedsConsecutiveOverloadedWindowsAndOutlastsAGap) {
