@@ -54,10 +54,12 @@ run_stage() {
       ;;
     threads)
       configure_unity_tree build/tsan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_SANITIZERS=thread
-      build_tree build/tsan pairstore append_records check_history library_test
+      build_tree build/tsan pairstore append_records check_history library_test linux_test
+      local -x TSAN_OPTIONS="suppressions='$PWD/tests/tsan.supp'"
+      build/tsan/linux_test --gtest_brief=1 --gtest_filter='*MovableStream*'
       local selection='test_crash_takeover or test_watchdog_restarts or test_link_failure'
-      PAIRSTORE_BUILD_DIR=build/tsan TSAN_OPTIONS="suppressions='$PWD/tests/tsan.supp'" run_pytest \
-        -k "$selection or test_two_failed_disks or test_library or test_reader_threads"
+      selection+=' or test_two_failed_disks or test_library or test_reader_threads'
+      PAIRSTORE_BUILD_DIR=build/tsan run_pytest -k "$selection or test_io_threads"
       ;;
     model) spec/check.sh ;;
     lint) scripts/lint.sh ;;

@@ -6,7 +6,7 @@ import pytest
 from faults.isolated_pair import HOST, MACHINES, IsolatedPair
 from faults.network import Network
 from faults.recorded_load import RecordedLoad
-from harness.cluster import Cluster
+from harness.cluster import THREAD_MODE, Cluster
 
 
 @pytest.fixture
@@ -16,6 +16,9 @@ def pair(request: pytest.FixtureRequest, unstarted_cluster: Cluster) -> Iterator
     settings = list(marker.args) if marker else ["giveback.automatic = false"]
     if request.node.get_closest_marker("without_journal_sync"):
         settings.append("journal.sync = false")
+    thread_mode = "always" if request.node.get_closest_marker("forced_threads") else THREAD_MODE
+    if thread_mode:
+        settings.append(f'threads.mode = "{thread_mode}"')
     is_preallocated = request.node.get_closest_marker("preallocated") is not None
     with contextlib.closing(Network(MACHINES)) as network, unstarted_cluster:
         isolated_pair = IsolatedPair(unstarted_cluster, network, settings, is_preallocated)

@@ -18,6 +18,8 @@ PAIR_NODES = (*WATCHDOGS, *CONTROLLERS, *SHELVES)
 # On an overloaded machine a controller can stall for long enough to lose its pools or its mirror.
 # Longer timeouts keep such a second fault out of a test of crashes.
 STALL_TOLERANT_SETTINGS = {"watchdog.hang_timeout": "5s", "detection.peer_timeout": "5s"}
+# For every cluster of the test run, unless its test chooses a mode.
+THREAD_MODE = os.environ.get("PAIRSTORE_THREAD_MODE")
 
 CommandResult = subprocess.CompletedProcess[str]
 JsonObject = dict[str, Any]
@@ -88,7 +90,8 @@ class Cluster:
         options = ["--pool-size", pool_size, "--journal-size", journal_size, *arguments]
         if self.base_port is not None:
             options += ["--base-port", self.base_port]
-        for key, value in (settings or {}).items():
+        default_settings = {"threads.mode": THREAD_MODE} if THREAD_MODE else {}
+        for key, value in {**default_settings, **(settings or {})}.items():
             options += ["--set", f"{key}={value}"]
         self.run_dev("up", *options)
         return self

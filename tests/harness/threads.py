@@ -17,10 +17,10 @@ def send_ptrace_request(request: int, thread_id: int) -> None:
 
 
 @contextlib.contextmanager
-def stop_thread(process_id: int, thread_name: str) -> Iterator[None]:
-    """Stop the first thread of that name. A thread inherits the name of its creator."""
-    thread_id = min(int(task.name) for task in Path(f"/proc/{process_id}/task").iterdir()
-                    if (task / "comm").read_text().strip() == thread_name)
+def stop_thread(process_id: int, thread_name: str, index: int = 0) -> Iterator[None]:
+    """Stop a thread of that name, by order of creation. A thread inherits its creator's name."""
+    thread_id = [int(task.name) for task in Path(f"/proc/{process_id}/task").iterdir()
+                 if (task / "comm").read_text().strip() == thread_name][index]
     send_ptrace_request(PTRACE_SEIZE, thread_id)
     send_ptrace_request(PTRACE_INTERRUPT, thread_id)
     os.waitpid(thread_id, WAIT_FOR_ALL_THREADS)
