@@ -90,7 +90,7 @@ class Cluster:
         options = ["--pool-size", pool_size, "--journal-size", journal_size, *arguments]
         if self.base_port is not None:
             options += ["--base-port", self.base_port]
-        default_settings = {"threads.mode": THREAD_MODE} if THREAD_MODE else {}
+        default_settings: JsonObject = {"threads.mode": THREAD_MODE} if THREAD_MODE else {}
         for key, value in {**default_settings, **(settings or {})}.items():
             options += ["--set", f"{key}={value}"]
         self.run_dev("up", *options)
