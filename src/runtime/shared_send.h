@@ -8,9 +8,9 @@
 
 namespace pairstore {
 
-// While it exists, a Stream::send() on this thread may pass the parts that lie within bytes to an I/O
-// thread without copying them. That thread holds owner until it has read them, and they must not
-// change before. The layers between the caller and the Stream need not know of it.
+// While it exists, a Stream::send() on this thread may pass the parts that lie within bytes to an
+// I/O thread without copying them. That thread holds owner until it has read them, and they must
+// not change before. The layers between the caller and the Stream need not know of it.
 class SharedSend {
  public:
   enum class Release : uint8_t {
@@ -19,16 +19,20 @@ class SharedSend {
   };
 
   SharedSend(ByteSpan bytes, std::shared_ptr<const void> owner, Release release)
-      : bytes_(bytes), owner_(std::move(owner)), release_(release), outer_(std::exchange(current, this)) {}
+      : bytes_(bytes),
+        owner_(std::move(owner)),
+        release_(release),
+        outer_(std::exchange(current, this)) {}
   SharedSend(const SharedSend&) = delete;
   SharedSend& operator=(const SharedSend&) = delete;
   ~SharedSend() { current = outer_; }
 
   // Returns null if part must be copied.
   static const SharedSend* find_containing(ByteSpan part) {
-    const bool is_shared = current != nullptr && !part.empty() &&
-                           std::less_equal()(current->bytes_.data(), part.data()) &&
-                           std::less_equal()(std::to_address(part.end()), std::to_address(current->bytes_.end()));
+    const bool is_shared =
+        current != nullptr && !part.empty() &&
+        std::less_equal()(current->bytes_.data(), part.data()) &&
+        std::less_equal()(std::to_address(part.end()), std::to_address(current->bytes_.end()));
     return is_shared ? current : nullptr;
   }
 

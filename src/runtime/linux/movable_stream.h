@@ -65,7 +65,7 @@ class MovableStream final : public Stream, private StreamHandler, private EventS
   // The remaining members apply while local_ is null.
   std::optional<RemoteStream> remote_;
   std::string peer_host_;
-  OutputBatch output_;                  // Of this iteration.
+  OutputBatch output_;                // Of this iteration.
   std::shared_ptr<ByteQueue> input_;  // Shared, because handle_data() may destroy this object.
   std::optional<Error> close_error_;  // Until it is reported.
   std::unique_ptr<Timer> change_timer_;

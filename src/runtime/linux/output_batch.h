@@ -17,7 +17,8 @@ class OutputBatch {
     if (bytes.empty()) return;
     if (free_bytes_.size() < bytes.size()) {
       // Buffers grow with the copied bytes, so that a few headers take little memory.
-      const size_t size = std::max(bytes.size(), std::clamp(copied_size_, kMinBufferSize, kMaxBufferSize));
+      const size_t size =
+          std::max(bytes.size(), std::clamp(copied_size_, kMinBufferSize, kMaxBufferSize));
       free_bytes_ = buffers_.emplace_back(size).get_bytes();
     }
     copy_into(free_bytes_, bytes);

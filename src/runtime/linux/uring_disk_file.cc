@@ -79,7 +79,8 @@ class UringDiskFile final : public DiskFile, private EventSource {
         file_(std::move(file)),
         ring_(ring),
         is_in_memory_(is_on_tmpfs(file_.descriptor)),
-        completion_timer_(loop.get_clock().create_timer([this] { complete_direct_operations(); })) {}
+        completion_timer_(loop.get_clock().create_timer([this] { complete_direct_operations(); })) {
+  }
 
   ~UringDiskFile() override {
     stop_watching();
@@ -95,14 +96,21 @@ class UringDiskFile final : public DiskFile, private EventSource {
   [[nodiscard]] uint64_t get_size() const override { return file_.size_bytes; }
 
   void read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete) override {
-    start_operation({.type = OperationType::kRead, .offset = offset, .length = length, .on_read = std::move(on_complete)});
+    start_operation({.type = OperationType::kRead,
+                     .offset = offset,
+                     .length = length,
+                     .on_read = std::move(on_complete)});
   }
 
   void write(uint64_t offset, ByteSpan data, Durability durability,
              Callback<Status> on_complete) override {
     const auto type =
         durability == Durability::kDurable ? OperationType::kDurableWrite : OperationType::kWrite;
-    start_operation({.type = type, .offset = offset, .length = data.size(), .on_status = std::move(on_complete)}, data);
+    start_operation({.type = type,
+                     .offset = offset,
+                     .length = data.size(),
+                     .on_status = std::move(on_complete)},
+                    data);
   }
 
   void sync(Callback<Status> on_complete) override {
@@ -148,7 +156,8 @@ class UringDiskFile final : public DiskFile, private EventSource {
       operation.buffer = buffer_pool_.acquire_buffer(operation.length);
     }
     if (is_in_memory_) {
-      if (file_status_) operation.result = execute_directly(file_.descriptor.get(), operation, data);
+      if (file_status_)
+        operation.result = execute_directly(file_.descriptor.get(), operation, data);
       direct_operations_.push_back(std::make_unique<Operation>(std::move(operation)));
       if (!completion_timer_->is_pending()) completion_timer_->start(kYieldDelay);
       return;
@@ -213,7 +222,8 @@ class UringDiskFile final : public DiskFile, private EventSource {
   io_uring ring_;       // Each entry owns the Operation in its user data.
   unsigned ring_operation_count_ = 0;
   std::deque<std::unique_ptr<Operation>> queued_operations_;
-  // io_uring passes each operation on tmpfs to a kernel thread, although none can wait for a device.
+  // io_uring passes each operation on tmpfs to a kernel thread, although none can wait for a
+  // device.
   bool is_in_memory_;
   std::vector<std::unique_ptr<Operation>> direct_operations_;  // Executed, and not reported yet.
   std::unique_ptr<Timer> completion_timer_;
