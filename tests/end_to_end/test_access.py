@@ -1,6 +1,5 @@
 """Registered hosts, mappings and writer claims, through the CLI and real gateways."""
 
-import os
 import shutil
 import signal
 
@@ -9,6 +8,7 @@ import pytest
 
 from harness.gateway import Gateway
 from harness.hosts import read_audit_records, register_host
+from harness.threads import freeze_process
 from harness.waiting import wait_until
 
 BLOCK_SIZE = 4096
@@ -23,12 +23,6 @@ def assert_refused(operation, *arguments):
     with pytest.raises(nbd.Error) as error:
         operation(*arguments)
     assert error.value.errno == "EPERM"
-
-
-def freeze_process(process):
-    """Return once every thread has stopped, which SIGSTOP alone does not wait for."""
-    process.send_signal(signal.SIGSTOP)
-    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
 
 
 def wait_for_audit_record(cluster, principal, action, is_refusal=False):

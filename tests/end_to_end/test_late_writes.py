@@ -11,6 +11,7 @@ from harness.cluster import COMMAND_TIMEOUT_SECONDS
 from harness.controller_proxy import ControllerProxy
 from harness.gateway import Gateway
 from harness.hosts import read_audit_records
+from harness.threads import freeze_process
 from harness.waiting import wait_until
 
 LATE_BLOCK = b"L" * BLOCK_SIZE
@@ -99,7 +100,7 @@ def test_paused_gateway_stays_replaced_after_its_successors_session_has_expired(
     with Gateway(cluster, ["data"]) as paused:
         handle = paused.connect("data")
         handle.pwrite(b"a" * BLOCK_SIZE, 0)
-        paused.process.send_signal(signal.SIGSTOP)
+        freeze_process(paused.process)
         cookie = handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(LATE_BLOCK)), 0)
         wait_for_expiry()
         paused.socket_path.unlink()

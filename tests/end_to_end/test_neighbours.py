@@ -2,7 +2,6 @@
 
 import os
 import select
-import signal
 import struct
 import time
 
@@ -12,6 +11,7 @@ import pytest
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.nvme_initiator import READ, SUCCESS, NvmeInitiator, get_namespace_id
+from harness.threads import freeze_process
 from harness.waiting import wait_until
 from harness.writer import MEBIBYTE
 
@@ -107,7 +107,7 @@ def test_revoked_host_does_not_keep_others_from_connecting(cluster):
     with Gateway(revoked, old_volumes) as old_gateway:
         for name in old_volumes:
             old_gateway.connect(name).pwrite(b"x" * 512, 0)
-        old_gateway.process.send_signal(signal.SIGSTOP)  # Its connections stay open.
+        freeze_process(old_gateway.process)  # Its connections stay open.
         cluster.run("host", "delete", "revoked")
         with Gateway(successor, new_volumes) as new_gateway:
             for name in new_volumes:

@@ -14,6 +14,7 @@ from harness.hosts import register_host
 from harness.machines import make_machine, make_machine_id
 from harness.nvme_initiator import (RESERVATION_CONFLICT, SECTOR_SIZE, SUCCESS, NvmeInitiator,
                                     get_namespace_id)
+from harness.threads import freeze_process
 from harness.waiting import wait_until
 
 MACHINE_ID = make_machine_id("db1")
@@ -69,7 +70,7 @@ def test_new_boot_replaces_and_fences_an_unreachable_one(cluster, host, tmp_path
     with Gateway(old_boot, ["data"]) as original:
         handle = original.connect("data")
         handle.pwrite(b"a" * BLOCK_SIZE, 0)
-        original.process.send_signal(signal.SIGSTOP)
+        freeze_process(original.process)
         with Gateway(make_machine(host, "db1"), ["data"]) as successor:
             write_block(successor, "b")
         original.process.send_signal(signal.SIGCONT)

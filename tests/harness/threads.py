@@ -1,13 +1,21 @@
-"""Stops one thread of a process, which no signal can do."""
+"""Stops all threads of a process, or a single one, which no signal can do."""
 
 import contextlib
 import ctypes
 import os
+import signal
+import subprocess
 from pathlib import Path
-from typing import Iterator
+from typing import Any, Iterator
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 WAIT_FOR_ALL_THREADS = 0x40000000  # __WALL
+
+
+def freeze_process(process: subprocess.Popen[Any]) -> None:
+    """Return once every thread has stopped, which SIGSTOP alone does not wait for."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
 
 
 def send_ptrace_request(request: int, thread_id: int) -> None:

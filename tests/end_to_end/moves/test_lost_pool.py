@@ -22,6 +22,7 @@ from harness.moves import (
 )
 from harness.nvme_initiator import get_namespace_id
 from harness.releases import PREVIOUS_RELEASE, make_release_view
+from harness.threads import freeze_process
 from harness.waiting import wait_until
 
 FORCED_CANCELLATION = ("move", "cancel", "data", "--accept-data-loss", "--timeout", "2s")
@@ -144,7 +145,7 @@ def test_host_does_not_follow_a_move_to_an_unrelated_volume(cluster):
     cluster.create_volume("data", "1M")
     with Gateway(cluster, ["data"]) as gateway:
         handle = gateway.connect("data")
-        gateway.process.send_signal(signal.SIGSTOP)
+        freeze_process(gateway.process)
         try:
             cluster.run("volume", "move", "data", "--to", "pair1-a")
             moved_id = get_namespace_id(cluster, "data")

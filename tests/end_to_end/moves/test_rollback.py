@@ -17,6 +17,7 @@ from harness.moves import (
     verify_contents,
     wait_for_only_copy,
 )
+from harness.threads import freeze_process
 from harness.waiting import wait_until
 
 
@@ -39,7 +40,7 @@ def test_rollback_of_the_destination_in_the_cutover(
 ) -> None:
     with Gateway(cluster, ["data"]) as gateway:
         handle = gateway.connect("data")
-        gateway.process.send_signal(signal.SIGSTOP)  # So that it stays with the source.
+        freeze_process(gateway.process)  # So that it stays with the source.
         try:
             start_move_and_wait_for_commit(cluster, "pair1")
             roll_back_pair(cluster, "pair1")
