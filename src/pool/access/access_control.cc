@@ -76,6 +76,13 @@ proto::VolumeAccess AccessControl::describe_own_writers(VolumeId volume_id,
   return access;
 }
 
+proto::VolumeAccess AccessControl::describe_exported_volume(VolumeId volume_id) const {
+  proto::VolumeAccess access = describe_volume(volume_id);
+  access.clear_fenced_client_ids();
+  for (auto& writer : *access.mutable_writers()) writer.clear_expired_client_ids();
+  return access;
+}
+
 proto::VolumeAccess AccessControl::describe_volume(VolumeId volume_id) const {
   return describe_volume(volume_id, /*includes_client_ids=*/false);
 }
@@ -190,7 +197,10 @@ Status AccessControl::check_follower(ClientId client_id, const proto::VolumeAcce
   const auto excludes_client = [&client](const proto::VolumeAccess::Fence& fence) {
     return is_fence_of(fence, client) && is_fenced_client(fence, client);
   };
-  if (absl::c_none_of(access.fences(), excludes_client)) return {};
+  if (absl::c_none_of(access.fences(), excludes_client) &&
+      !absl::c_linear_search(access.fenced_client_ids(), client.first_client_id)) {
+    return {};
+  }
   return make_error(
       ErrorCode::kReservationConflict,
       "host '{}' was fenced from the volume before it moved; attach again from a new process",
@@ -263,7 +273,9 @@ Status AccessControl::apply_command(const proto::AccessCommand& command, ClientI
     writer_sessions_.resume_writes(client_id, sequence_number);
     return {};
   }
-  if (command.has_attach_volume()) return attach_volume(command.attach_volume(), client_id);
+  if (command.has_attach_volume()) {
+    return attach_volume(command.attach_volume(), client_id, sequence_number);
+  }
   if (command.has_confirm_partner_path()) {
     confirm_partner_path(client_id);
     return {};
@@ -461,8 +473,12 @@ void AccessControl::load_volume(VolumeId volume_id, const proto::VolumeAccess& a
 }
 
 Status AccessControl::attach_volume(const proto::AccessCommand::AttachVolume& command,
-                                    ClientId client_id) {
+                                    ClientId client_id, uint64_t sequence_number) {
   if (Status status = sessions_.check_session(client_id); !status) return status;
+  if (command.is_forced()) {
+    Status status = writer_sessions_.check_forced_attach(client_id, sequence_number);
+    if (!status) return status;
+  }
   const SessionOwner owner = sessions_.get_owner(client_id);
   Status status = check_mapping(owner.credential_id, command.volume_id(), /*is_write=*/true);
   const auto volume = status ? catalog_.check_write_range(command.volume_id(), 0, kSectorSize)
@@ -472,6 +488,7 @@ Status AccessControl::attach_volume(const proto::AccessCommand::AttachVolume& co
       check_volume_identity((*volume)->name(), command.expected_identity(), get_identity(**volume));
   if (status) status = claims_.attach_writer(**volume, get_writer(client_id, owner), command);
   if (!status) return status;
+  if (has_typed_writers()) writer_sessions_.suspend_forced_attaches(client_id);
   // The identity selects them, because a session that follows an expiry or a move has not attached.
   writer_sessions_.suspend_writes([&](ClientId other_id) {
     const WriterIdentity& other = get_writer_identity(other_id);

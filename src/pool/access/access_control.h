@@ -54,6 +54,8 @@ class AccessControl {
                                                          CredentialId credential_id) const;
   // Omits the sessions of the writers.
   [[nodiscard]] proto::VolumeAccess describe_volume(VolumeId volume_id) const;
+  // The same without the IDs of expired clients, which have no meaning in another pool.
+  [[nodiscard]] proto::VolumeAccess describe_exported_volume(VolumeId volume_id) const;
   // Applies the selector of VolumeCatalog::select_volumes() to the volumes of a registered host.
   [[nodiscard]] std::vector<std::reference_wrapper<const Volume>> select_mapped_volumes(
       CredentialId credential_id, const std::string& selector) const;
@@ -90,6 +92,8 @@ class AccessControl {
     writer_sessions_.add_session(client_id, get_host_name(request.credential_id()),
                                  claims_.get_rules(), request);
   }
+  // Call before an expired session is closed.
+  void record_expiry(ClientId client_id) { claims_.record_expiry(client_id); }
   void end_session(ClientId client_id, bool keeps_claims);
   // See proto::Command::FenceEarlierSessions.
   void fence_earlier_sessions(ClientId client_id);
@@ -130,7 +134,8 @@ class AccessControl {
   void fence_former_nqn(const proto::HostRecord& previous);
   void transfer_nqn_fences(VolumeId volume_id);
   void load_volume(VolumeId volume_id, const proto::VolumeAccess& access);
-  Status attach_volume(const proto::AccessCommand::AttachVolume& command, ClientId client_id);
+  Status attach_volume(const proto::AccessCommand::AttachVolume& command, ClientId client_id,
+                       uint64_t sequence_number);
   Status put_host(const proto::HostRecord& host);
   void revoke_credential(const proto::HostRecord& previous, bool is_rotation);
   Status map_volume(const Volume& volume, const proto::AccessCommand::MapVolume& command);

@@ -21,20 +21,29 @@ bool is_change_of_writer(const WriterIdentity& last, const WriterIdentity& next)
 
 }  // namespace
 
+void merge_expired_clients(const ClientIdSet& client_ids, ClientIdSet& destination) {
+  destination.insert(client_ids.begin(), client_ids.end());
+  while (destination.size() > kMaxExpiredClientCount) destination.erase(destination.begin());
+}
+
 void VolumeClaim::load(const proto::VolumeAccess& access) {
-  *this = {.is_shared = access.is_shared(),
-           .is_held = !access.writer_host_name().empty(),
-           .last_writer = access.has_last_writer() ? decode_writer_identity(access.last_writer())
-                                                   : parse_writer_name(access.last_writer_name()),
-           .writer_change_count = access.writer_change_count(),
-           .fenced_nqn_digests = {access.fenced_nqn_digests().begin(),
-                                  access.fenced_nqn_digests().end()}};
+  *this = {
+      .is_shared = access.is_shared(),
+      .is_held = !access.writer_host_name().empty(),
+      .last_writer = access.has_last_writer() ? decode_writer_identity(access.last_writer())
+                                              : parse_writer_name(access.last_writer_name()),
+      .writer_change_count = access.writer_change_count(),
+      .fenced_nqn_digests = {access.fenced_nqn_digests().begin(),
+                             access.fenced_nqn_digests().end()},
+      .fenced_client_ids = {access.fenced_client_ids().begin(), access.fenced_client_ids().end()}};
   for (const auto& fence : access.fences()) {
     fences[get_stored_identity(fence, fence.host_name())] = fence;
   }
   for (const auto& writer : access.writers()) {
     writers[get_stored_identity(writer, writer.name())] = {
-        {writer.client_ids().begin(), writer.client_ids().end()}, writer.peer_address()};
+        {writer.client_ids().begin(), writer.client_ids().end()},
+        writer.peer_address(),
+        {writer.expired_client_ids().begin(), writer.expired_client_ids().end()}};
   }
   if (is_held && writers.empty()) {
     writers[{.host_name = access.writer_host_name()}].client_ids.insert(
@@ -55,6 +64,8 @@ void VolumeClaim::save(ClaimRules rules, bool includes_client_ids,
     proto::VolumeAccess::Writer& entry = *access.add_writers();
     entry.set_name(format_writer_name(identity));
     if (needs_identity(identity)) *entry.mutable_identity() = encode_writer_identity(identity);
+    entry.mutable_expired_client_ids()->Add(writer.expired_client_ids.begin(),
+                                            writer.expired_client_ids.end());
     if (!includes_client_ids) continue;
     entry.mutable_client_ids()->Add(writer.client_ids.begin(), writer.client_ids.end());
     entry.set_peer_address(writer.peer_address);
@@ -71,6 +82,7 @@ void VolumeClaim::save(ClaimRules rules, bool includes_client_ids,
   }
   access.set_writer_change_count(writer_change_count);
   access.mutable_fenced_nqn_digests()->Add(fenced_nqn_digests.begin(), fenced_nqn_digests.end());
+  access.mutable_fenced_client_ids()->Add(fenced_client_ids.begin(), fenced_client_ids.end());
 }
 
 WriterMatch VolumeClaim::match_holder(ClaimRules rules, const WriterMap::value_type& holder,
@@ -163,7 +175,11 @@ Status VolumeClaim::check_fences(const Volume& volume, const WriterSession& writ
                       "attach again from a new process",
                       format_holder_name(writer.identity), volume.name(), step);
   }
-  return {};
+  if (!fenced_client_ids.contains(writer.first_client_id)) return {};
+  return make_error(ErrorCode::kReservationConflict,
+                    "host '{}' was detached from volume '{}' after the session of this process had "
+                    "expired; discard its cached data and attach again from a new process",
+                    format_holder_name(writer.identity), volume.name());
 }
 
 Status VolumeClaim::check_writer_count(const Volume& volume, const WriterIdentity& writer) const {

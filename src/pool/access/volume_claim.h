@@ -17,6 +17,8 @@ inline constexpr size_t kMaxUnmergedFenceCount = 32;
 inline constexpr size_t kMaxBootFenceCount = 8;
 // Of one volume. Beyond it, the oldest is forgotten.
 inline constexpr size_t kMaxFencedNqnCount = 256;
+// Of one writer, and of the detached writers of one volume. Beyond it, the oldest is forgotten.
+inline constexpr size_t kMaxExpiredClientCount = 256;
 
 // The rules by which commands are decided. A replay applies those under which a record was written.
 enum class ClaimRules : uint8_t {
@@ -39,11 +41,17 @@ inline bool is_fenced_client(const proto::VolumeAccess::Fence& fence, const Writ
          writer.first_client_id != fence.exempt_client_id();
 }
 
+using ClientIdSet = absl::btree_set<ClientId>;
+
+// Adds client_ids to destination, and enforces kMaxExpiredClientCount.
+void merge_expired_clients(const ClientIdSet& client_ids, ClientIdSet& destination);
+
 // The writers and fences of one volume. See WriterClaims.
 struct VolumeClaim {
   struct Writer {
-    absl::btree_set<ClientId> client_ids;
+    ClientIdSet client_ids;
     std::string peer_address;
+    ClientIdSet expired_client_ids;  // See proto::VolumeAccess.
   };
   using WriterMap = std::map<WriterIdentity, Writer>;
 
@@ -55,6 +63,7 @@ struct VolumeClaim {
   WriterIdentity last_writer;                                   // Without a socket path.
   uint64_t writer_change_count = 0;
   std::vector<uint64_t> fenced_nqn_digests;  // See proto::VolumeAccess.
+  ClientIdSet fenced_client_ids;             // See proto::VolumeAccess.
 
   void load(const proto::VolumeAccess& access);
   void save(ClaimRules rules, bool includes_client_ids, proto::VolumeAccess& access) const;

@@ -122,8 +122,11 @@ void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
   VolumeClaim& claim = claims_[volume_id];
   if (claim.is_shared && rules == ClaimRules::kFirstRelease) return;
   const WriterIdentity identity = claim.refine_identity(rules, writer);
+  ClientIdSet inherited_client_ids;
   std::erase_if(claim.writers, [&](const auto& holder) {
-    return VolumeClaim::is_inherited_by(rules, holder, writer);
+    if (!VolumeClaim::is_inherited_by(rules, holder, writer)) return false;
+    merge_expired_clients(holder.second.expired_client_ids, inherited_client_ids);
+    return true;
   });
   if (claim.writers.empty()) claim.is_held = false;
   if (!claim.is_shared && !claim.is_held) {
@@ -137,6 +140,11 @@ void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
   }
   VolumeClaim::Writer& entry = claim.insert_writer(rules, identity);
   entry.client_ids.insert(writer.client_id);
+  merge_expired_clients(inherited_client_ids, entry.expired_client_ids);
+  for (auto& [holder, state] : claim.writers)
+    state.expired_client_ids.erase(writer.first_client_id);
+  // The client's own forced attach can have detached its earlier writer.
+  claim.fenced_client_ids.erase(writer.first_client_id);
   if (!writer.peer_address.empty()) entry.peer_address = writer.peer_address;
   volumes_by_client_.emplace(writer.client_id, volume_id);
 }
@@ -242,6 +250,7 @@ void WriterClaims::remove_writer(VolumeId volume_id, const WriterIdentity& ident
   VolumeClaim& claim = claims_.find(volume_id)->second;
   const auto writer = claim.writers.extract(identity);
   if (writer.empty()) return;
+  merge_expired_clients(writer.mapped().expired_client_ids, claim.fenced_client_ids);
   for (const ClientId client_id : writer.mapped().client_ids)
     volumes_by_client_.erase({client_id, volume_id});
   if (claim.writers.empty()) claim.is_held = false;
@@ -284,6 +293,17 @@ void WriterClaims::remove_host(const std::string& host_name) {
                   [&](const auto& entry) { return entry.first.host_name == host_name; });
     for (const WriterIdentity& writer : list_writers(volume_id)) {
       if (writer.host_name == host_name) remove_writer(volume_id, writer);
+    }
+  }
+}
+
+void WriterClaims::record_expiry(ClientId client_id) {
+  if (!has_typed_writers_) return;
+  for (const VolumeId volume_id : list_session_volumes(client_id)) {
+    for (auto& [identity, writer] : claims_[volume_id].writers) {
+      if (!writer.client_ids.contains(client_id)) continue;
+      merge_expired_clients({sessions_.get_owner(client_id).first_client_id},
+                            writer.expired_client_ids);
     }
   }
 }

@@ -58,7 +58,8 @@ class WriterClaims {
                      ClientId exempt_client_id = 0);
   // The same, and fences its later clients until an operator lifts the fence.
   void fence_scope(VolumeId volume_id, const WriterIdentity& scope, ClientId exempt_client_id = 0);
-  // Detaches the writer without fencing it. Requires that the volume has had a writer.
+  // Detaches the writer, and fences only its expired clients. Requires that the volume has had a
+  // writer.
   void remove_writer(VolumeId volume_id, const WriterIdentity& identity);
   // name is that of a fence's scope, or of its machine or host.
   Status lift_fences(const Volume& volume, std::string_view name);
@@ -68,6 +69,8 @@ class WriterClaims {
   void transfer_nqn_fence(VolumeId volume_id, const proto::HostRecord& host);
   // Requires that no client of the host can open a session any longer.
   void remove_host(const std::string& host_name);
+  // Call before remove_session(). The client may be paused, and does not learn of a later detach.
+  void record_expiry(ClientId client_id);
   // If keeps_claims, the writer stays attached even if this was its last session.
   void remove_session(ClientId client_id, bool keeps_claims);
   void update_peer_address(const WriterSession& writer);

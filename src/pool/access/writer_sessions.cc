@@ -4,6 +4,16 @@
 #include "protocol/writer_name.h"
 
 namespace pairstore {
+namespace {
+
+Status make_suspension_error(ClientId client_id, uint64_t sequence_number) {
+  return make_error(ErrorCode::kWritesSuspended,
+                    "request {} of client {} may predate another client's attach; resume the "
+                    "session's writes and send it again",
+                    sequence_number, client_id);
+}
+
+}  // namespace
 
 void WriterSessions::load(const proto::AccessState& state) {
   for (const auto& entry : state.sessions()) {
@@ -16,6 +26,7 @@ void WriterSessions::load(const proto::AccessState& state) {
     session.peer_address = entry.peer_address();
     session.can_resume_writes = entry.can_resume_writes();
     session.first_valid_sequence_number = entry.first_valid_sequence_number();
+    session.first_valid_forced_sequence_number = entry.first_valid_forced_sequence_number();
   }
 }
 
@@ -30,6 +41,7 @@ void WriterSessions::save(ClaimRules rules, proto::AccessState& state) const {
     entry.set_peer_address(session.peer_address);
     entry.set_can_resume_writes(session.can_resume_writes);
     entry.set_first_valid_sequence_number(session.first_valid_sequence_number);
+    entry.set_first_valid_forced_sequence_number(session.first_valid_forced_sequence_number);
     if (entry.ByteSizeLong() == 0) continue;
     entry.set_client_id(client_id);
     *state.add_sessions() = std::move(entry);
@@ -48,10 +60,12 @@ Status WriterSessions::check_write(ClientId client_id, uint64_t sequence_number)
     return {};
   }
   record_probe("access.suspended_write");
-  return make_error(ErrorCode::kWritesSuspended,
-                    "request {} of client {} may predate another client's attach; resume the "
-                    "session's writes and send it again",
-                    sequence_number, client_id);
+  return make_suspension_error(client_id, sequence_number);
+}
+
+Status WriterSessions::check_forced_attach(ClientId client_id, uint64_t sequence_number) const {
+  if (sequence_number >= get_session(client_id).first_valid_forced_sequence_number) return {};
+  return make_suspension_error(client_id, sequence_number);
 }
 
 void WriterSessions::add_session(ClientId client_id, std::string_view host_name, ClaimRules rules,
@@ -75,9 +89,20 @@ void WriterSessions::suspend_writes(absl::FunctionRef<bool(ClientId)> is_selecte
   }
 }
 
+void WriterSessions::suspend_forced_attaches(ClientId exempt_client_id) {
+  for (auto& [client_id, session] : sessions_) {
+    if (session.can_resume_writes && client_id != exempt_client_id) {
+      session.first_valid_forced_sequence_number = UINT64_MAX;
+    }
+  }
+}
+
 void WriterSessions::resume_writes(ClientId client_id, uint64_t sequence_number) {
   if (const auto entry = sessions_.find(client_id); entry != sessions_.end()) {
     entry->second.first_valid_sequence_number = sequence_number;
+    // Below feature level 3 it must stay 0, because release f8caeae refuses the stored field.
+    uint64_t& forced_number = entry->second.first_valid_forced_sequence_number;
+    if (forced_number != 0) forced_number = sequence_number;
   }
 }
 

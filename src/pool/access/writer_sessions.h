@@ -15,7 +15,8 @@ namespace pairstore {
 //
 // A client cannot name every dead process that it succeeds. Its attach therefore suspends the
 // writes of the other sessions that may write the volume. A running client resumes them and sends
-// them again. The writes of a dead one are never applied.
+// them again. The writes of a dead one are never applied. The same holds for a forced attach, which
+// any session may have sent.
 class WriterSessions {
  public:
   struct Session {
@@ -23,6 +24,7 @@ class WriterSessions {
     std::string peer_address;
     bool can_resume_writes = false;
     uint64_t first_valid_sequence_number = 0;
+    uint64_t first_valid_forced_sequence_number = 0;
   };
 
   void clear() { sessions_.clear(); }
@@ -33,8 +35,9 @@ class WriterSessions {
   // Returns an empty Session for one that has ended.
   [[nodiscard]] const Session& get_session(ClientId client_id) const;
   [[nodiscard]] const std::map<ClientId, Session>& get_sessions() const { return sessions_; }
-  // Fails with kWritesSuspended.
+  // These fail with kWritesSuspended.
   [[nodiscard]] Status check_write(ClientId client_id, uint64_t sequence_number) const;
+  [[nodiscard]] Status check_forced_attach(ClientId client_id, uint64_t sequence_number) const;
 
   // Keeps only the attributes that rules use.
   void add_session(ClientId client_id, std::string_view host_name, ClaimRules rules,
@@ -47,9 +50,10 @@ class WriterSessions {
   void set_peer_address(ClientId client_id, const std::string& peer_address) {
     sessions_.at(client_id).peer_address = peer_address;
   }
-  // Affects only the sessions that can resume their writes.
+  // These affect only the sessions that can resume their writes.
   void suspend_writes(absl::FunctionRef<bool(ClientId)> is_selected);
-  // The writes that precede sequence_number stay refused.
+  void suspend_forced_attaches(ClientId exempt_client_id);
+  // The writes and forced attaches that precede sequence_number stay refused.
   void resume_writes(ClientId client_id, uint64_t sequence_number);
 
  private:

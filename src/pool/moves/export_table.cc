@@ -102,7 +102,8 @@ Status ExportTable::check_round(uint64_t move_id, uint64_t round) const {
 std::vector<MoveItem> ExportTable::list_items(const MoveExport& move) const {
   std::vector<MoveItem> items(move.temporary_snapshots().begin(), move.temporary_snapshots().end());
   for (const Volume* volume : list_volumes(move)) {
-    items.emplace_back(make_item(*volume, access_)).mutable_access()->clear_writer_client_ids();
+    *items.emplace_back(make_item(*volume, access_)).mutable_access() =
+        access_.describe_exported_volume(volume->id());
   }
   std::ranges::sort(items, {}, &MoveItem::id);
   return items;

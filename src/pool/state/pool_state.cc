@@ -142,6 +142,7 @@ Status PoolState::apply_command(const JournalRecord& record) {
     case proto::JournalCommand::kOpenSession:
       return open_session(command->open_session(), record.header.epoch);
     case proto::JournalCommand::kExpireClientId:
+      access_.record_expiry(command->expire_client_id());
       close_session(command->expire_client_id(), /*keeps_claims=*/true);
       return {};
     case proto::JournalCommand::kBeginLifetime:

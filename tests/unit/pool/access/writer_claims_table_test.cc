@@ -171,5 +171,20 @@ TEST_F(WriterClaimsTableTest, FencesOfReplacedBootsAreBoundedAndStillRefuseThem)
   EXPECT_EQ(std::ranges::count_if(boots, [this](auto& writer) { return can_write(writer); }), 1);
 }
 
+TEST_F(WriterClaimsTableTest, ExpiredClientOfAnInheritedClaimStaysFencedInACheckpoint) {
+  claims_.set_typed_writers(true);
+  const WriterSession paused = open_writer("", "10.0.0.1");
+  EXPECT_TRUE(attach_and_write(paused));
+  claims_.record_expiry(paused.client_id);
+  claims_.remove_session(paused.client_id, /*keeps_claims=*/true);
+  save_access();
+  const WriterSession sibling = open_writer("one", "10.0.0.1");
+  EXPECT_TRUE(attach_and_write(sibling));
+  EXPECT_TRUE(can_write(paused));
+  claims_.remove_session(sibling.client_id, /*keeps_claims=*/false);
+  save_access();
+  EXPECT_FALSE(can_write(paused));
+}
+
 }  // namespace
 }  // namespace pairstore

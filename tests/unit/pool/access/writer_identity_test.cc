@@ -60,6 +60,18 @@ class WriterIdentityTest : public AccessFixture {
     }));
   }
 
+  // Evicts the sessions of alpha, which has the same effect as their expiry.
+  void expire_sessions() {
+    const auto raw = open_raw(get_controller_endpoint(get_pool_as(alpha_), 0), Service::kHost);
+    proto::OpenSession request;
+    while (request.incarnation() < Settings().connections.max_count_per_host) {
+      request.set_incarnation(request.incarnation() + 1);
+      EXPECT_EQ(send_raw(*raw, {.opcode = HostOpcode::kOpenSession},
+                         view_as_bytes(request.SerializeAsString())),
+                kOk);
+    }
+  }
+
   // Repeats what a gateway of release 0.1.0 sends when it starts.
   std::unique_ptr<PoolClient> start_old_gateway(const std::string& node_name) {
     const auto temporary = connect_from("", "", /*keeps_claims=*/true);
@@ -247,6 +259,61 @@ TEST_F(WriterIdentityTest, DeadProcessesWriteIsRefusedOnceItsSuccessorHasAttache
   EXPECT_EQ(send_raw(*raw, command, view_as_bytes(resume.SerializeAsString())), kOk);
   request.sequence_number = 101;
   EXPECT_EQ(send_raw(*raw, request, sector_), kWritesSuspended);
+}
+
+TEST_F(WriterIdentityTest, ExpiredClientIsFencedOnceAnotherProcessReleasesItsClaim) {
+  const auto reader = connect_from_boot(1);
+  EXPECT_TRUE(cluster_.run_task(reader->open_session()));
+  const auto paused = connect_from_boot(1);
+  EXPECT_EQ(write_sector(*paused), kOk);
+  expire_sessions();
+  const auto sibling = connect_from_boot(1);
+  EXPECT_TRUE(attach_volume(*sibling));
+  EXPECT_TRUE(detach_client(*sibling));
+  const auto other_machine = connect_as(beta_);
+  EXPECT_EQ(write_sector(*other_machine), kOk);
+  EXPECT_TRUE(detach_client(*other_machine));
+
+  EXPECT_EQ(write_sector(*paused), kReservationConflict);
+  cluster_.kill_owner();
+  EXPECT_EQ(get_code(attach_volume(*paused)), kReservationConflict);
+  EXPECT_EQ(write_sector(*reader), kOk);
+}
+
+TEST_F(WriterIdentityTest, ExpiredClientThatHasRejoinedItsClaimIsNotFenced) {
+  const auto paused = connect_from_boot(1);
+  EXPECT_EQ(write_sector(*paused), kOk);
+  expire_sessions();
+  EXPECT_EQ(write_sector(*paused), kOk);
+  const auto sibling = connect_from_boot(1);
+  EXPECT_TRUE(attach_volume(*sibling));
+  EXPECT_TRUE(detach_client(*sibling));
+  EXPECT_EQ(write_sector(*paused), kOk);
+}
+
+TEST_F(WriterIdentityTest, DeadProcessesForcedAttachIsRefusedOnceItsSuccessorHasAttached) {
+  const auto successor = connect_as(beta_);
+  auto dead = connect_as(alpha_);
+  const auto running = connect_as(alpha_);
+  for (PoolClient* client : {successor.get(), dead.get(), running.get()}) {
+    EXPECT_TRUE(cluster_.run_task(client->open_session()));
+  }
+  const HostRequest request{.client_id = dead->get_statistics().client_id,
+                            .sequence_number = 100,
+                            .opcode = HostOpcode::kCommand};
+  dead.reset();
+  EXPECT_TRUE(attach_volume(*successor));
+  cluster_.kill_owner();
+  EXPECT_EQ(write_sector(*successor), kOk);
+
+  proto::Command attach;
+  attach.mutable_access()->mutable_attach_volume()->set_volume_id(kVolumeId);
+  attach.mutable_access()->mutable_attach_volume()->set_is_forced(true);
+  const auto raw = open_raw(get_controller_endpoint(get_pool_as(alpha_), 1), Service::kHost);
+  EXPECT_EQ(send_raw(*raw, request, view_as_bytes(attach.SerializeAsString())), kWritesSuspended);
+  EXPECT_EQ(write_sector(*successor), kOk);
+  EXPECT_TRUE(attach_volume(*running, /*is_forced=*/true));
+  EXPECT_EQ(write_sector(*successor), kReservationConflict);
 }
 
 }  // namespace
