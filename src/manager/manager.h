@@ -33,7 +33,7 @@ struct Manager {
   HostRegistry hosts{*store, pools, catalog};
   RecordReplicator records{*store, pools, catalog};
   Placer placer{cluster_file, pools};
-  MoveRunner moves{pools, catalog, witness};
+  MoveRunner moves{*store, pools, catalog, witness};
 };
 
 }  // namespace pairstore

@@ -67,6 +67,7 @@ Status MoveRunner::complete_move(const Move& move) {
   const auto listing =
       pools_.query_moves({move.source}, make_list_moves_query(move.id), kDefaultApiTimeout).front();
   if (!listing) return forward_error(listing);
+  const uint64_t interruption_count = store_.get_interruption_count();
   // A move can be reverted after its destination was recorded.
   const PoolLocator& location = progress ? move.destination : move.source;
   for (const proto::MoveExport& state : listing->exports()) {
@@ -80,6 +81,12 @@ Status MoveRunner::complete_move(const Move& move) {
   // Once the move has finished, only the destination has the names.
   Status status = witness_.record_change(kDefaultApiTimeout);
   if (!status) return status;
+  // A restored store can have the new counter without the new entries.
+  if (store_.get_interruption_count() != interruption_count) {
+    return make_error(ErrorCode::kUnavailable,
+                      "etcd may have restarted while the destination was recorded; the move "
+                      "resumes by itself");
+  }
   return pools_.run_task<void>(
       [&](Runtime& runtime) { return finish_move(runtime, move, *progress); });
 }

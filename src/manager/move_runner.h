@@ -11,8 +11,9 @@ namespace pairstore {
 // Runs moves in the background and records their results in the catalog. Thread-safe.
 class MoveRunner {
  public:
-  MoveRunner(PoolGateway& pools, Catalog& catalog, ChangeWitness& witness)
-      : pools_(pools), catalog_(catalog), witness_(witness) {}
+  MoveRunner(const KeyValueStore& store, PoolGateway& pools, Catalog& catalog,
+             ChangeWitness& witness)
+      : store_(store), pools_(pools), catalog_(catalog), witness_(witness) {}
   ~MoveRunner() { pools_.cancel_tasks(); }
 
   // Does nothing if this manager already runs the move, or runs its limit of them. In that case
@@ -25,6 +26,7 @@ class MoveRunner {
  private:
   Status complete_move(const Move& move);
 
+  const KeyValueStore& store_;
   PoolGateway& pools_;
   Catalog& catalog_;
   ChangeWitness& witness_;

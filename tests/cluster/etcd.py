@@ -10,6 +10,10 @@ from harness.api import get_address, send_http_request
 
 ROOT_PREFIX = "/pairstore/1/"
 MAX_TRANSACTION_SIZE = 128
+# The first operation of a transaction that has this kind and a key with this substring names it.
+STEP_OPERATIONS = (("request_put", b"/intents/", "intent"),
+                   ("request_delete_range", b"/intents/", "completion"),
+                   ("request_put", b"/volumes/", "entry"))
 
 
 def send_range_request(cluster, method, prefix):
@@ -34,10 +38,10 @@ def delete_prefix(cluster, prefix):
 
 
 def classify_transaction(body):
-    """Return "intent" or "completion" for a transaction that writes or deletes an intent."""
+    """Return the name of the step of a change that the transaction is, or None."""
     for request in json.loads(body).get("success", []):
-        for kind, step in (("request_put", "intent"), ("request_delete_range", "completion")):
-            if kind in request and b"/intents/" in base64.b64decode(request[kind]["key"]):
+        for kind, key, step in STEP_OPERATIONS:
+            if kind in request and key in base64.b64decode(request[kind]["key"]):
                 return step
     return None
 

@@ -4,8 +4,9 @@ import pytest
 
 from cluster.etcd import read_prefix, write_keys
 from cluster.test_etcd_restore import EtcdBackup, get_error, start_controllers
+from cluster.test_manager_failures import run_until_step
 from harness.api import ApiClient
-from harness.moves import stop_controllers
+from harness.moves import list_moves, stop_controllers
 from harness.waiting import wait_until
 
 CREATION = "volume create db --size 1M --controller pair0-a --timeout 2s"
@@ -56,6 +57,29 @@ def test_change_that_only_the_offline_pair_knows_blocks_its_repetition(cluster, 
         cluster.create_volume("db", "1M", "pair2-a")
         api.send_request(*deletion, headers={"Idempotency-Key": "1"})
     assert "already exists" in get_error(cluster, CREATION)
+
+
+def test_move_does_not_finish_with_a_counter_from_an_etcd_that_lacks_its_entry(cluster, backup):
+    cluster.create_volume("db", "1M", "pair2-a")
+    move_command = "volume move db --to pair1-a --no-wait"
+    with run_until_step(cluster, "after entry", move_command) as (proxy, _):
+        initial_counter = read_prefix(cluster, "changes")
+        stop_controllers(cluster, "pair1")
+        # Equivalent to a restore of etcd to its state before the held transaction.
+        write_keys(cluster, {"volumes/db": b"pair2-a-pool0"})
+        cluster.run_dev("kill", "etcd")
+        cluster.run_dev("start", "etcd")
+        proxy.release_transaction(should_forward=True)
+        wait_until(lambda: read_prefix(cluster, "changes") != initial_counter,
+                   "the counter advances")
+        # The manager's first renewal of the counter precedes this, and would outdate the backup.
+        wait_until(lambda: "cannot catch up with every pool" in cluster.read_logs()["manager"])
+        backup.save_directory()
+        start_controllers(cluster, "pair1")
+        wait_until(lambda: not list_moves(cluster), "the move ends")
+    stop_controllers(cluster, "pair1")
+    backup.restore_directory()
+    assert "etcd lacks the last changes" in get_error(cluster, CREATION)
 
 
 def test_intent_of_the_offline_pair_does_not_release_a_newer_volume(cluster):
