@@ -209,3 +209,15 @@ def test_token_of_an_earlier_release_is_replicated_and_revocable_by_it(cluster):
     EtcdBackup(cluster, is_empty=True, restarts_manager=False).restore_directory()
     names = [token["name"] for token in cluster.run_json("token", "list")["tokens"]]
     assert names == ["new", "newer"]
+
+
+def test_pool_creation_learns_from_the_other_pair_that_the_pool_has_existed(cluster):
+    cluster.create_volume("db", "1M", "pair1-a")
+    create_token(cluster, "any")  # Copies every record to the pools, including the membership.
+    nodes = [f"pair1-{node}" for node in ("a", "b", "shelf0", "shelf1", "shelf2")]
+    cluster.run_dev("kill", "manager", *nodes)
+    for node in nodes:
+        shutil.rmtree(cluster.directory / node)
+    cluster.run_dev("start", *nodes)
+    EtcdBackup(cluster, is_empty=True, restarts_manager=True).restore_directory()
+    assert "--recreate" in get_error(cluster, "pool create pair1")

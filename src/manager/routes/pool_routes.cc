@@ -12,7 +12,9 @@ Result<bool> is_existing_pool(Manager& manager, const PoolLocator& pool, Duratio
 
 // Describes why the catalog shows that the empty pool has existed. Empty if it does not.
 Result<std::string> find_earlier_use(Manager& manager, const PoolLocator& pool, Duration timeout) {
-  // The recovery of the store needs a pool, and this may be the first.
+  // This read makes the store catch up with the pools that answer. It fails if none does, as before
+  // the first pool is created. The stored catalog is then the only evidence.
+  std::ignore = manager.store->read_keys({kMembershipKey});
   KeyValueStore& store = manager.unrecovered_store;
   const Result<StoredValues> entries = store.read_prefix(kVolumePrefix);
   if (!entries) return forward_error(entries);
