@@ -13,8 +13,26 @@ after another machine had written and detached.
 | Refuse a new session if the writer has changed | Misses a snapshot restore after the release. |
 | Store the IDs of the expired clients | Chosen. They are fenced when their writer is detached for any reason. |
 
-The IDs stay in their pool, where they also keep such a client from following a move. A client that has not
-written since a move is unknown to the destination, so a release there does not fence it.
+The IDs stay in their pool, where they also keep such a client from following a move.
+
+## A client that has not followed a move
+
+The destination does not know such a client, so a release there did not fence it either.
+
+| Option | Result |
+|---|---|
+| Fence the followers when their imported writer is detached | Fences a running process whose sibling follows first and exits. |
+| Fence the writer's existing clients when another writer takes the claim | Also fences a gateway that followed, and detached in order. |
+| Refuse only that writer's followers from then on | Chosen. The import marks the volume, and the first change of writer sets a lifted fence that covers no client of this pool. |
+
+The admission query and the attach are separate requests, so a writer repeats the query after its attach.
+Clients of f8caeae do not, which leaves them a pause between the two. The destination cannot tell a reader from
+a writer, so it also refuses a late reader of the replaced boot.
+
+## An emptied or restored etcd
+
+`pool create` must work before any pool exists, so it cannot require that the catalog has caught up. It attempts
+that first, and then reads the stored catalog. Other pools restore the membership, but not the lost pool's volume names.
 
 ## A forced attach
 

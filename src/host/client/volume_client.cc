@@ -197,6 +197,8 @@ class VolumeClient final : public PoolClient {
   }
 
   void finish_request(RequestHandle request, Status status) {
+    // A write takes the claim even without an explicit attach.
+    if (status && request->operation.opcode != HostOpcode::kRead) is_attached_ = true;
     unused_requests_.splice(unused_requests_.begin(), requests_, request);
     std::exchange(request->operation.on_complete, nullptr)(std::move(status));
   }
@@ -280,17 +282,26 @@ class VolumeClient final : public PoolClient {
     }
     if (location_ != source) co_return Status();
     if (!check) co_return check;
-    // The writer claim has moved too. The new session joins it before it writes, so that its end
-    // releases the claim and a successor's attach suspends it. The writes report a refusal.
     if (is_attached_) {
-      const Status attachment =
-          co_await destination.client->attach_volume(destination.volume_id, /*is_forced=*/false);
+      const Status joined = co_await join_claim(destination, query);
       if (location_ != source) co_return Status();
-      if (!attachment && attachment.error().is_retryable()) co_return attachment;
+      if (!joined) co_return joined;
     }
     is_identity_checked_ = *identity;
     location_ = destination;
     co_return status;
+  }
+
+  // The writer claim has moved too. The new session joins it before it writes, so that its end
+  // releases the claim and a successor's attach suspends it. The writes report a refused attach.
+  static Task<Status> join_claim(Location destination, proto::MoveQuery admission_query) {
+    const Status attachment =
+        co_await destination.client->attach_volume(destination.volume_id, /*is_forced=*/false);
+    if (!attachment && attachment.error().is_retryable()) co_return attachment;
+    // Another writer may have had the claim between the first admission_query and the attach.
+    const auto admission = co_await destination.client->query_move(std::move(admission_query));
+    if (admission || admission.error().code == ErrorCode::kNotFound) co_return Status();
+    co_return forward_error(admission);
   }
 
   // The destination may have lost data, or have been replaced by a new pool, before this client had

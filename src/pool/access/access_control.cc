@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "base/test_hooks.h"
+#include "pool/access/follower_fence.h"
 #include "protocol/host_rules.h"
 #include "protocol/volume_identity.h"
 #include "protocol/writer_name.h"
@@ -414,6 +415,9 @@ void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access
     if (writer.has_identity()) writer.mutable_identity()->clear_controller_mask();
   }
   for (proto::VolumeAccess::Fence& fence : *access.mutable_fences()) fence.clear_last_client_id();
+  if (has_typed_writers() && (access.has_last_writer() || !access.last_writer_name().empty())) {
+    access.add_fenced_client_ids(kPendingFollowersId);
+  }
   remove_volume(volume_id);
   load_volume(volume_id, access);
 }

@@ -1,6 +1,7 @@
 #include "pool/access/volume_claim.h"
 
 #include "base/test_hooks.h"
+#include "pool/access/follower_fence.h"
 #include "protocol/writer_name.h"
 
 namespace pairstore {
@@ -201,7 +202,10 @@ VolumeClaim::Writer& VolumeClaim::insert_writer(ClaimRules rules, const WriterId
   }
   const bool is_change = is_change_of_writer(last_writer, identity);
   // The clients of a writer that has stayed attached since the volume was shared are current.
-  if (is_change && node.empty() && !is_held) ++writer_change_count;
+  if (is_change && node.empty() && !is_held) {
+    ++writer_change_count;
+    fence_followers(*this, identity);
+  }
   if (is_change || (rules == ClaimRules::kTypedWriters && !identity.is_anonymous())) {
     last_writer = identity.get_boot_scope();
   }

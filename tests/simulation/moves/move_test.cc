@@ -41,6 +41,29 @@ class MoveTest : public testing::Test, public MoveCluster {
     EXPECT_TRUE(world.run_task(client.attach_volume(id, /*is_forced=*/true)));
     return client;
   }
+  // Returns a new process of that machine, which has attached the volume.
+  PoolClient& attach_from_machine(uint64_t machine_id, size_t pair_index) {
+    const VolumeId id = list_volumes(pair_index).volumes(0).id();
+    const WriterIdentity identity{.machine_name = fmt::format("machine{}", machine_id),
+                                  .machine_id = machine_id,
+                                  .boot_id = machine_id};
+    PoolClient& client = add_host(id, {.identity = identity}, pair_index);
+    EXPECT_TRUE(world.run_task(client.attach_volume(id, /*is_forced=*/false)));
+    return client;
+  }
+  void attach_and_release(uint64_t machine_id, size_t pair_index) {
+    ASSERT_TRUE(world.run_task(attach_from_machine(machine_id, pair_index).close_session(1s)));
+  }
+  // Returns the result of a write by a client of machine 1 that was paused during run_scenario.
+  Status write_after_pause(const std::function<void()>& run_scenario) {
+    PoolClient& client = attach_from_machine(1, 0);
+    Process& process = world.get_machines().back().get_processes().front();
+    fill_range(client, volume_id_, 0, kSectorSize, 1);
+    process.freeze();
+    run_scenario();
+    process.resume();
+    return world.run_task(write_sectors(client, {volume_id_, 0, 1}, 2));
+  }
   void expect_only_successor_writes(PoolClient& successor) {
     fill_range(successor, volume_id_, 0, kSectorSize, 2);
     const Status status = world.run_task(write_sectors(host_, {volume_id_, 0, 1}, 3));
@@ -216,6 +239,45 @@ TEST_F(MoveTest, ClientFencedInAnIntermediatePoolCannotFollow) {
   PoolClient& successor = force_attach(1);
   ASSERT_TRUE(complete_move(begin_move(1, 2, {"data"})));
   expect_only_successor_writes(successor);
+}
+
+TEST_F(MoveTest, PausedWriterCannotFollowOnceAnotherMachineHasHadTheClaim) {
+  const Status status = write_after_pause([this] {
+    ASSERT_TRUE(complete_move(begin_move(0, 1, {"data"})));
+    attach_and_release(/*machine_id=*/1, /*pair_index=*/1);
+    attach_and_release(/*machine_id=*/2, /*pair_index=*/1);
+    attach_and_release(/*machine_id=*/1, /*pair_index=*/1);
+  });
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kReservationConflict);
+  EXPECT_EQ(read_contents(1, "data").front(), 1);
+}
+
+TEST_F(MoveTest, PausedWriterCannotFollowIfTheClaimChangesMachineAfterASecondMove) {
+  const Status status = write_after_pause([this] {
+    ASSERT_TRUE(complete_move(begin_move(0, 1, {"data"})));
+    attach_and_release(/*machine_id=*/1, /*pair_index=*/1);
+    ASSERT_TRUE(complete_move(begin_move(1, 2, {"data"})));
+    attach_and_release(/*machine_id=*/2, /*pair_index=*/2);
+  });
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().code, ErrorCode::kReservationConflict);
+}
+
+TEST_F(MoveTest, PausedWriterFollowsIfOnlyItsOwnBootHasHadTheClaim) {
+  EXPECT_TRUE(write_after_pause([this] {
+    ASSERT_TRUE(complete_move(begin_move(0, 1, {"data"})));
+    attach_and_release(/*machine_id=*/1, /*pair_index=*/1);
+  }));
+}
+
+TEST_F(MoveTest, IdleWriterThatNeverAttachedJoinsItsClaimInTheDestination) {
+  const WriterIdentity identity{.machine_name = "machine1", .machine_id = 1, .boot_id = 1};
+  fill_range(add_host(volume_id_, {.identity = identity}), volume_id_, 0, kSectorSize, 1);
+  ASSERT_TRUE(complete_move(begin_move(0, 1, {"data"})));
+  world.run_for(6s);  // Longer than kLocationCheckInterval.
+  attach_and_release(/*machine_id=*/1, /*pair_index=*/1);
+  EXPECT_EQ(list_volumes(1).volumes(0).access().writers_size(), 1);
 }
 
 TEST_F(MoveTest, LateSnapshotResizeAndLimitsAreMoved) {
