@@ -58,6 +58,7 @@ def test_nodes_start_alone_in_any_order(custom_cluster, start_workload):
                 command = custom_cluster.make_command(role, node)
                 processes.append(stack.enter_context(subprocess.Popen(command, stderr=log_file)))
                 stack.callback(processes[-1].terminate)
+        custom_cluster.run("pool", "create", "site")
         custom_cluster.wait_for_pools(state="online", takeover_possible=True)
         workload = start_workload()
         custom_cluster.run("takeover", "pair0-b")
