@@ -92,7 +92,8 @@ Status check_journal_complete(const NodeContext& node, const proto::MailboxRecor
   return make_error(
       ErrorCode::kDataLoss,
       "the journal has a gap: the records that {} can reach end at LSN {}, but LSN {} "
-      "was committed; start {}, or run `pairstore takeover {} --accept-data-loss`",
+      "was committed; start {} and every shelf, or if they are lost, run `pairstore takeover {} "
+      "--accept-data-loss`",
       node.get_name(), ring.get_head().lsn, record.committed().lsn(), node.get_partner_name(),
       record.current_owner());
 }

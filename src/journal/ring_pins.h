@@ -11,7 +11,7 @@ namespace pairstore {
 class RingPins {
  public:
   RingPins() = default;
-  RingPins(RingPins&&) = default;
+  RingPins(RingPins&&) noexcept = default;
   RingPins& operator=(RingPins&&) = delete;
   ~RingPins() { wait_for_release(); }
 
