@@ -148,6 +148,7 @@ void Ownership::start_serving(ReplySink& reply_sink) {
       .lifetime = lifetime,
       .key = get_pool_key(node_, mailbox_.get_record()).value(),
       .state = node_.replica.state,
+      .checkpoint_duration = node_.replica.checkpoint_duration,
       .store = *store_,
       .replication = *replicator_,
       .reply_sink = reply_sink,

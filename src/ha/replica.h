@@ -25,6 +25,8 @@ struct Replica {
   JournalPosition committed;
   // A time shortly before committed last changed.
   TimePoint commit_time;
+  // Of the last checkpoint that this process has run, or has followed from its start as the mirror.
+  std::optional<Duration> checkpoint_duration;
   // The process was reverted to an earlier state, and may have appended records to it since.
   bool is_outdated = false;
 };

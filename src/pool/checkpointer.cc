@@ -13,6 +13,8 @@ constexpr size_t kMaxPendingReadCount = 64;
 constexpr size_t kBlocksPerYield = 32;
 // The disks first serve the requests that have accumulated during the takeover.
 constexpr Duration kMaxStartDelay = std::chrono::milliseconds(30);
+// A journal that is inherited half full suggests slow disks, and its space must last that long.
+constexpr Duration kSlowCheckpointDuration = std::chrono::seconds(30);
 // A burst defers checkpoints only while the journal is well below the fill that delays writes.
 constexpr double kMaxDeferringFillPriority = 0.8;
 // Outlasts the next two windows, one of which may fall short by chance.
@@ -22,6 +24,8 @@ constexpr Duration kBurstDeferral = 3 * BurstDetector::kWindow;
 
 Checkpointer::Checkpointer(Dependencies dependencies)
     : dependencies_(std::move(dependencies)),
+      assumed_duration_(dependencies_.state.get_ring().is_half_full() ? kSlowCheckpointDuration
+                                                                      : Duration::zero()),
       condition_(dependencies_.clock),
       task_(run_checkpoints()) {}
 
@@ -56,8 +60,9 @@ void Checkpointer::handle_commit() {
 }
 
 Duration Checkpointer::get_checkpoint_duration() const {
-  if (!start_time_) return last_duration_;
-  return std::max(last_duration_, dependencies_.clock.get_time() - *start_time_);
+  const Duration last_duration = dependencies_.last_duration.value_or(assumed_duration_);
+  if (!start_time_) return last_duration;
+  return std::max(last_duration, dependencies_.clock.get_time() - *start_time_);
 }
 
 bool Checkpointer::has_sealed_generation() const {
@@ -78,7 +83,7 @@ Task<> Checkpointer::run_checkpoints() {
     }
     const TimePoint start_time = start_time_.emplace(dependencies_.clock.get_time());
     co_await checkpoint_oldest_generation();
-    last_duration_ = dependencies_.clock.get_time() - start_time;
+    dependencies_.last_duration = dependencies_.clock.get_time() - start_time;
     start_time_.reset();
     dependencies_.on_checkpoint();
   }

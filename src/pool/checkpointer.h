@@ -17,6 +17,8 @@ class Checkpointer {
     Store& store;
     Replication& replication;
     Duration interval;
+    // Of the last checkpoint, if it is known. It outlasts the epoch.
+    std::optional<Duration>& last_duration;
     Callback<> on_checkpoint;
   };
 
@@ -52,7 +54,7 @@ class Checkpointer {
   std::optional<uint64_t> awaited_commit_offset_;
   size_t pending_read_count_ = 0;
   std::optional<TimePoint> start_time_;
-  Duration last_duration_{};
+  Duration assumed_duration_;  // Until the duration of a checkpoint is known.
   Condition condition_;
   Task<> task_;
 };

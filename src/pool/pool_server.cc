@@ -16,6 +16,7 @@ PoolServer::PoolServer(Dependencies dependencies)
                      .store = dependencies.store,
                      .replication = dependencies.replication,
                      .interval = dependencies.pool.get_settings().checkpoint.interval,
+                     .last_duration = dependencies.checkpoint_duration,
                      .on_checkpoint =
                          [this] {
                            space_.update_promises();

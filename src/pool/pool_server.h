@@ -18,6 +18,7 @@ class PoolServer {
     proto::PoolLifetime lifetime;  // Takes effect in a new, upgraded or rolled-back pool.
     std::optional<PoolKey> key;
     PoolState& state;
+    std::optional<Duration>& checkpoint_duration;  // See Checkpointer::Dependencies.
     Store& store;
     Replication& replication;
     ReplySink& reply_sink;

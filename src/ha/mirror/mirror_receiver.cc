@@ -69,6 +69,7 @@ Status MirrorReceiver::accept() {
   if (!start_.is_continuation()) {
     record_probe("mirror.resync_accepted");
     replica_.is_indexed = false;
+    replica_.checkpoint_duration.reset();
     record_acknowledged_position(replica_.journal, start);
     replica_.journal.set_journal_id(start_.journal_id());
     replica_.get_ring().reset(start);
@@ -155,6 +156,7 @@ Status MirrorReceiver::handle_append(FrameType type, ByteSpan body) {
   JournalRing& ring = replica_.get_ring();
   const auto append = consume_struct<MirrorAppend>(body);
   if (Status status = check_append(type, append); !status) return status;
+  const bool has_checkpoint_ended = append->checkpoint != ring.get_tail();
   if (!replica_.state.release_checkpoint(append->checkpoint)) {
     return make_error(ErrorCode::kProtocolError, "mirrored checkpoint LSN {} ends no generation",
                       append->checkpoint.lsn);
@@ -171,10 +173,28 @@ Status MirrorReceiver::handle_append(FrameType type, ByteSpan body) {
   if (append->committed > replica_.committed && ring.contains(append->committed)) {
     replica_.committed = append->committed;
   }
+  measure_checkpoint(has_checkpoint_ended);
   replica_.journal.prefault_ahead_of_head();
   check_id_ = append->check_id;
   if (!acknowledgement_timer_->is_pending()) acknowledgement_timer_->start(Duration::zero());
   return {};
+}
+
+// After a takeover, this controller must pace writes before it has finished a checkpoint itself.
+void MirrorReceiver::measure_checkpoint(bool has_ended) {
+  const TimePoint now = node_.runtime.get_wake_time();
+  if (has_ended) {
+    if (checkpoint_start_time_) replica_.checkpoint_duration = now - *checkpoint_start_time_;
+    checkpoint_start_time_.reset();
+    has_seen_checkpoint_end_ = true;
+  }
+  // The checkpoint that runs when the mirror connects has an unknown start.
+  if (!has_seen_checkpoint_end_ || replica_.state.get_generations().size() == 1) return;
+  if (!checkpoint_start_time_) checkpoint_start_time_ = now;
+  if (replica_.checkpoint_duration) {
+    replica_.checkpoint_duration =
+        std::max(*replica_.checkpoint_duration, now - *checkpoint_start_time_);
+  }
 }
 
 void MirrorReceiver::send_acknowledgement() {

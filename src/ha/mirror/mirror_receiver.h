@@ -32,6 +32,7 @@ class MirrorReceiver {
   Status handle_append(FrameType type, ByteSpan body);
   Status check_append(FrameType type, const std::optional<MirrorAppend>& append) const;
   Status apply_received_records(const MirrorAppend& append);
+  void measure_checkpoint(bool has_ended);
   void send_acknowledgement();
 
   const NodeContext& node_;
@@ -44,6 +45,8 @@ class MirrorReceiver {
   proto::MirrorStart start_;
   bool has_start_ = false;  // start_ has arrived, with all of its metadata.
   bool is_closed_ = false;
+  std::optional<TimePoint> checkpoint_start_time_;
+  bool has_seen_checkpoint_end_ = false;
   uint64_t received_offset_ = 0;
   uint64_t acknowledged_offset_ = 0;
   uint64_t check_id_ = 0;

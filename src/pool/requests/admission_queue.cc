@@ -222,16 +222,15 @@ AdmissionResult AdmissionQueue::try_admit_request(const QueuedRequest& request, 
   const HostRequest& header = request.context.request;
   const uint64_t head_offset = dependencies_.state.get_ring().get_head().offset;
   const uint64_t record_size = get_record_size(request.payload.size());
-  const bool is_small_arrival =
-      is_arrival && request.payload.size() <= CheckpointPriority::kMaxSmallRequestSize;
+  const bool is_small = request.payload.size() <= CheckpointPriority::kMaxSmallRequestSize;
   const bool is_window_full = commit_window_.is_full(head_offset, clock_.get_wake_time());
-  if (is_window_full && !(is_small_arrival && commit_window_.allows_excess())) {
+  if (is_window_full && !(is_small && is_arrival && commit_window_.allows_excess())) {
     record_probe("write.waits_for_commit");
     is_waiting_for_commit_ = true;
     return AdmissionResult::kPoolMustWait;
   }
   if (const auto end_time =
-          pacer_.find_end_of_delay(is_arrival && !fair_queue_.is_empty(), is_small_arrival)) {
+          pacer_.find_end_of_delay(is_arrival && !fair_queue_.is_empty(), is_small)) {
     record_probe("write.paced");
     schedule_admission_at(*end_time);
     return AdmissionResult::kPoolMustWait;

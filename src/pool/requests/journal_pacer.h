@@ -18,13 +18,14 @@ class JournalPacer {
   // overtakes the whole fair queue is within its fair share, and does not wait for the next
   // interval.
   [[nodiscard]] std::optional<TimePoint> find_end_of_delay(bool is_overtaking,
-                                                           bool is_small_arrival) const {
+                                                           bool is_small) const {
     if (!limiter_) return std::nullopt;
-    Duration max_lead = is_overtaking ? kMaxOvertakingLead : kInterval;
-    if (is_small_arrival) max_lead += large_request_cost_;
+    // A small request does not wait for the cost of a large one.
+    const Duration credit = is_small ? large_request_cost_ : Duration::zero();
+    const Duration max_lead = credit + (is_overtaking ? kMaxOvertakingLead : kInterval);
     // Not the wake time: a timer for a time that has passed would run again in the same iteration.
     if (limiter_->get_delay(clock_.get_time()) <= max_lead) return std::nullopt;
-    return limiter_->get_ready_time();
+    return limiter_->get_ready_time() - credit;
   }
 
   // available_bytes is the space after the record, which must last for window.
@@ -33,7 +34,7 @@ class JournalPacer {
         static_cast<double>(record_size) / static_cast<double>(available_bytes + record_size);
     const Duration cost =
         std::min(std::chrono::duration_cast<Duration>(std::max(window, kMinWindow) * share),
-                 std::max(kMinWindow, divide_by_rate(record_size, kMinBytesPerSecond)));
+                 std::max(kMaxSmallCost, divide_by_rate(record_size, kMinBytesPerSecond)));
     if (cost > kMaxOvertakingLead &&
         record_size > get_record_size(CheckpointPriority::kMaxSmallRequestSize)) {
       large_request_cost_ = cost;
@@ -52,8 +53,10 @@ class JournalPacer {
 
  private:
   static constexpr Duration kMinWindow = std::chrono::milliseconds(50);
-  // A request is charged at most the time of its bytes at this rate, or kMinWindow.
-  static constexpr uint64_t kMinBytesPerSecond = 512 * kKiB;
+  // A request is charged at most the time of its bytes at this rate, or kMaxSmallCost. A higher
+  // rate uses up the space while takeovers restart a slow checkpoint, and then every write waits.
+  static constexpr uint64_t kMinBytesPerSecond = 64 * kKiB;
+  static constexpr Duration kMaxSmallCost = std::chrono::milliseconds(500);
   static constexpr Duration kBurst = std::chrono::milliseconds(1);
   // Requests are admitted this far ahead of the rate, so that they share system calls.
   static constexpr Duration kInterval = std::chrono::milliseconds(1);

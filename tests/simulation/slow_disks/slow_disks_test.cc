@@ -223,6 +223,25 @@ TEST_P(SlowDisksJobTest, SnapshotJobDoesNotStallTheDatabase) {
   EXPECT_GT(get_test_hooks().probe_counts["command.waits_for_generation"], 0);
 }
 
+using SlowCheckpointsTest = SlowDisksTest;
+
+// The second takeover is by a controller that has not seen a whole checkpoint.
+TEST_P(SlowCheckpointsTest, NewOwnerKeepsSpaceForTheDatabaseUntilItsFirstCheckpoint) {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    cluster_.get_shelf(index).set_data_write_limit(kMiB / 2);
+  }
+  start_load();
+  world_.run_for(90s);
+  for (const size_t owner_index : {0, 1}) {
+    ASSERT_TRUE(cluster_.wait_until_healthy());
+    cluster_.get_controller(owner_index).kill();
+    world_.run_for(60s);
+    fmt::print("longest log write: {} ms\n", to_milliseconds(get_longest_log_write()));
+    EXPECT_LT(to_seconds(get_longest_log_write()), 5);
+    cluster_.get_controller(owner_index).start();
+  }
+}
+
 using SlowDisksRecoveryTest = SlowDisksTest;
 
 TEST_P(SlowDisksRecoveryTest, DiskLogIsRecoveredAfterBothControllersLosePower) {
@@ -255,6 +274,9 @@ INSTANTIATE_TEST_SUITE_P(Devices, SlowDisksTest,
                                          SlowDisksCase{1, 32, false}),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Devices, SlowDisksJobTest, testing::Values(SlowDisksCase{3, 256, false}),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Devices, SlowCheckpointsTest,
+                         testing::Values(SlowDisksCase{200, 256, true}),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Devices, SlowDisksRecoveryTest,
                          testing::Values(SlowDisksCase{3, 256, true}, SlowDisksCase{3, 32, false}),
