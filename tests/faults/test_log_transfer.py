@@ -19,7 +19,7 @@ MIB = 1 << 20
 # The journal holds 29 MiB. The first writes of a checkpoint, which then stalls, count too.
 MAX_WRITTEN_BYTES = 10 * MIB
 # A recovery of the owner's pool searches 4 MiB of each log disk for the end of the log.
-MAX_READ_BYTES = 16 * MIB
+MAX_LOG_READ_BYTES = 16 * MIB
 PRINT_METRICS = ("import urllib.request as request; "
                  "opener = request.build_opener(request.ProxyHandler({})); "
                  f"print(opener.open('http://{SHELF_METRICS_ADDRESS}/metrics').read().decode())")
@@ -43,7 +43,7 @@ def load(pair: IsolatedPair) -> Iterator[RecordedLoad]:
 
 
 def count_disk_bytes(pair: IsolatedPair, shelves: Sequence[str], direction: str) -> int:
-    """Return the bytes of the owner's pool that shelves have "read" or "written"."""
+    """Return the bytes of the owner's pool that shelves have "written", or "log_read"."""
     byte_count = 0
     for shelf in shelves:
         metrics = subprocess.check_output(
@@ -59,11 +59,11 @@ def expect_small_transfer(
         pair: IsolatedPair, load: RecordedLoad, shelves: Sequence[str] = SHELVES) -> Iterator[None]:
     """Check the I/O of shelves from the start of the block until writes resume, and the data."""
     written_bytes = count_disk_bytes(pair, shelves, "written")
-    read_bytes = count_disk_bytes(pair, shelves, "read")
+    read_bytes = count_disk_bytes(pair, shelves, "log_read")
     yield
     load.wait_for_writes([OWNER], count=3)
     assert count_disk_bytes(pair, shelves, "written") - written_bytes < MAX_WRITTEN_BYTES
-    assert count_disk_bytes(pair, shelves, "read") - read_bytes < MAX_READ_BYTES
+    assert count_disk_bytes(pair, shelves, "log_read") - read_bytes < MAX_LOG_READ_BYTES
     pair.start_nodes(*SHELVES)
     pair.throttle_shelves("0")
     load.verify()

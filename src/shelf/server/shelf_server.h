@@ -14,6 +14,7 @@ struct ShelfStatistics {
   uint64_t reply_count = 0;
   uint64_t error_count = 0;
   uint64_t read_bytes = 0;
+  uint64_t log_read_bytes = 0;  // Part of read_bytes.
   uint64_t written_bytes = 0;
 };
 

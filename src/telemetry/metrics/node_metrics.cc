@@ -166,6 +166,8 @@ void add_shelf_metrics(const ShelfStatistics& statistics, MetricSet& metrics) {
   metrics.add_counter("shelf_request_errors_total", "Requests that failed or were fenced.",
                       statistics.error_count);
   metrics.add_counter("shelf_read_bytes_total", "Length of disk reads.", statistics.read_bytes);
+  metrics.add_counter("shelf_log_read_bytes_total", "Length of log disk reads.",
+                      statistics.log_read_bytes);
   metrics.add_counter("shelf_written_bytes_total", "Length of disk writes.",
                       statistics.written_bytes);
 }
