@@ -205,6 +205,7 @@ Task<Status> AccessHost::replace_boot(WriterHost& original) {
                        status.error().code == ErrorCode::kReservationConflict);
   };
   while (is_reboot && is_refused()) {
+    record_probe("simulator.new_boot_waits");
     co_await sleep_for(get_process(), kClaimRetryInterval);
     status = co_await clone.client->attach_volume(range_.volume_id, /*is_forced=*/false);
   }
