@@ -23,6 +23,8 @@ current round once, usually at its first overwrite.
 
 - The write log holds 524,288 writes, which a long copy would exceed. So the mover alternates between the bulk copy and
   the log. The two never overlap, because an older read must not land after a newer one.
+- The comparison with a snapshot sees only the last checkpoint, so it can report a range as zeroed whose newer write the
+  log has already delivered. A result with zeroed ranges is therefore requested again after a checkpoint.
 - A mover of version 2 would take a round without snapshots for one whose volumes equal their last snapshots. So such a
   mover always gets snapshots, and they are not released. Only the owner's memory has the mover's version: a
   partner at feature level 2 refuses a checkpoint with an unknown field.

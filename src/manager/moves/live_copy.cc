@@ -11,6 +11,17 @@ namespace {
 constexpr uint64_t kMaxStepBytes = 32 * kMiB;
 constexpr Duration kMaxLogPassDuration = std::chrono::seconds(1);
 
+// find_changes sees only the last checkpoint. A written range is read from the live volume, but a
+// stale zeroed range would erase a newer write that an earlier pass has copied from the log.
+Task<Result<proto::MoveQueryResult>> find_current_changes(MoveContext& context,
+                                                          const proto::MoveImage& image) {
+  const auto result = co_await find_changes(context, image, image.copied_offset());
+  if (!result || collect_changes(*result).zeroed_ranges.get_total_length() == 0) co_return result;
+  const auto source = co_await context.source.read_checkpointed_state();
+  if (!source) co_return forward_error(source);
+  co_return co_await find_changes(context, image, image.copied_offset());
+}
+
 // Steps and passes do not overlap, so the last request for a block carries its latest logged state.
 // The zeroed ranges belong to the first step, because a later pass can copy data into them.
 Task<Status> copy_in_steps(MoveContext& context, const proto::MoveImage& image, ChangeSet changes,
@@ -39,7 +50,7 @@ Task<Status> copy_live_volumes(MoveContext& context, const ImageMap& images,
   for (proto::MoveImage image : std::views::values(images)) {
     if (is_image_complete(image)) continue;
     while (!is_image_complete(image)) {
-      const auto result = co_await find_changes(context, image, image.copied_offset());
+      const auto result = co_await find_current_changes(context, image);
       if (!result) co_return forward_error(result);
       const Task<Status> copy =
           copy_in_steps(context, image, collect_changes(*result), log_copier, max_bytes_per_second);

@@ -104,6 +104,35 @@ TEST_P(LateReleaseTest, DestinationNeedsSpaceForOnlyOneCopy) {
   EXPECT_EQ(read_contents(0, "data"), SectorValues(kSectorCount, 2));
 }
 
+// find_changes reports the range as zeroed until the write is checkpointed.
+TEST_P(LateReleaseTest, LiveCopyKeepsAWriteToARangeThatWasTrimmedAfterASnapshot) {
+  PoolClient& client = *pairs[kSourceIndex].administrator;
+  const VolumeId trimmed_id =
+      add_source_volume("trimmed", kSectorCount * kSectorSize, /*is_reserved=*/false);
+  write_whole_volume(1);
+  ASSERT_TRUE(world.run_task(write_sectors(client, {trimmed_id, 0, kSectorCount}, 1)));
+  ASSERT_TRUE(take_snapshot(kSourceIndex, "trimmed", "old"));
+  ASSERT_TRUE(world.run_task(zero_volume(client, trimmed_id, 0, kSectorCount * kSectorSize)));
+  fill_source();
+
+  const Move move =
+      begin_move(kSourceIndex, 0, {"data", "trimmed"}, /*max_bytes_per_second=*/512 * kKiB);
+  Task<Result<proto::MoveProgress>> task = run_move(operator_process, move);
+  world.run_for(1s);
+  write_whole_volume(2);
+  const VolumeId filler_id = list_volumes(kSourceIndex, "filler").volumes(0).id();
+  ASSERT_TRUE(world.run_task(zero_volume(client, filler_id, 0, 4 * kMiB)));
+  // The last steps of "data" precede the comparison of "trimmed" with its snapshot.
+  const uint64_t& step_count = get_test_hooks().probe_counts["move.live_changes_submitted"];
+  ASSERT_TRUE(world.run_until([&] { return step_count >= 4; }, 1min));
+  ASSERT_TRUE(world.run_task(write_sectors(client, {trimmed_id, 0, kSectorsPerBlock}, 3)));
+  ASSERT_TRUE(world.run_task(std::move(task)));
+
+  SectorValues expected_values(kSectorCount, 0);
+  std::fill_n(expected_values.begin(), kSectorsPerBlock, 3);
+  EXPECT_EQ(read_contents(0, "trimmed"), expected_values);
+}
+
 // It would take the volume's last snapshot for the volume's contents at the start of the round.
 TEST_P(LateReleaseTest, MoverOfVersion2NeverGetsARoundWithoutSnapshots) {
   write_whole_volume(1);
