@@ -21,4 +21,11 @@ second kill 32 s. The figures are the database's longest write up to each point,
 The minimum rates had been meant as a protection, but they were what used up the last megabytes.
 
 The cost: a controller that inherits a half-full ring without a measurement admits writes slowly until its first checkpoint ends, also on
-fast disks. That was not measured. Letting a planned handover wait for the running checkpoint was not tried.
+fast disks. That was not measured.
+
+## Planned handovers
+
+On separate machines that was not enough. A takeover and a giveback 9 s later each discarded the running checkpoint, no space was
+freed for over 40 s, and requests waited 31 and 35 s behind the decaying rate. A planned handover now happens only in the first second of a
+checkpoint while the ring is over half full. The owner refuses it retryably otherwise, because a wait inside the request would exceed
+the request's timeout. Crashes can still restart a checkpoint repeatedly.

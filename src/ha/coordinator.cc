@@ -142,8 +142,16 @@ Task<> Coordinator::serve_until_handover() {
     if (is_handover_requested_) reason = "requested by an operator";
     if (reason) {
       const bool ignores_host_paths = is_handover_requested_ && ignores_host_paths_;
-      Status status = co_await hand_over_pool(node_, *ownership_, handover_policy_, *reason,
-                                              ignores_host_paths);
+      // Any other veto is reported first, because it does not end by itself.
+      Status status;
+      if (is_handover_requested_ &&
+          handover_policy_.check_vetoes(*ownership_, ignores_host_paths)) {
+        status = handover_policy_.check_checkpoint(*ownership_);
+      }
+      if (status) {
+        status = co_await hand_over_pool(node_, *ownership_, handover_policy_, *reason,
+                                         ignores_host_paths);
+      }
       if (status) {
         if (is_handover_requested_ && node_.is_home_owner()) {
           planned_takeover_epoch_ = ownership_->get_epoch();

@@ -1,6 +1,7 @@
 #include "ha/handover_policy.h"
 
 #include "base/test_hooks.h"
+#include "protocol/handover_rules.h"
 #include "protocol/host_paths.h"
 
 namespace pairstore {
@@ -9,6 +10,9 @@ namespace {
 // A home owner that fails within this many stable periods of a giveback waits twice as long.
 constexpr int kRepeatedFailurePeriods = 10;
 constexpr int kMaxGivebackBackoffFactor = 64;
+constexpr Duration kMaxDiscardedCheckpointTime = std::chrono::seconds(1);
+// A checkpoint that has run this long may never end on this controller.
+constexpr Duration kMaxAwaitedCheckpointTime = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -41,6 +45,18 @@ void HandoverPolicy::handle_handover() {
 Status HandoverPolicy::check_vetoes(Ownership& ownership, bool ignores_host_paths) const {
   if (Status status = check_partner(ownership); !status) return status;
   return ignores_host_paths ? Status() : check_host_paths();
+}
+
+Status HandoverPolicy::check_checkpoint(Ownership& ownership) const {
+  const Duration running_time = ownership.get_server().get_checkpoint_running_time();
+  if (!node_.replica.get_ring().is_half_full() || running_time <= kMaxDiscardedCheckpointTime ||
+      running_time >= kMaxAwaitedCheckpointTime) {
+    return {};
+  }
+  record_probe("handover.checkpoint_veto");
+  return make_error(ErrorCode::kUnavailable,
+                    "{}, and the journal is over half full; a handover would restart it",
+                    kSlowCheckpointVeto);
 }
 
 Status HandoverPolicy::check_host_paths() const {
@@ -113,7 +129,8 @@ std::optional<std::string> HandoverPolicy::find_handover_reason(Ownership& owner
   }
   if (!node_.is_home_owner() && settings.giveback.automatic &&
       !ownership.get_mailbox().get_record().is_giveback_manual() &&
-      stable_duration > giveback_backoff_factor_ * settings.giveback.stable_period) {
+      stable_duration > giveback_backoff_factor_ * settings.giveback.stable_period &&
+      check_checkpoint(ownership)) {
     record_probe("handover.automatic_giveback");
     return "automatic giveback";
   }

@@ -19,6 +19,9 @@ class HandoverPolicy {
   // Fails with the veto against a planned takeover or giveback. It is retryable if it can clear
   // without an operator.
   [[nodiscard]] Status check_vetoes(Ownership& ownership, bool ignores_host_paths = false) const;
+  // A handover discards the running checkpoint. Returns a retryable error if hosts would then wait
+  // for journal space. For handovers that are not urgent.
+  [[nodiscard]] Status check_checkpoint(Ownership& ownership) const;
   // Returns why the pool should be handed over without an operator. Call every heartbeat_interval.
   std::optional<std::string> find_handover_reason(Ownership& ownership);
   // True if the owner has lost its shelves, and the partner can take the pool if the owner stops.

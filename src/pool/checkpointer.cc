@@ -60,9 +60,7 @@ void Checkpointer::handle_commit() {
 }
 
 Duration Checkpointer::get_checkpoint_duration() const {
-  const Duration last_duration = dependencies_.last_duration.value_or(assumed_duration_);
-  if (!start_time_) return last_duration;
-  return std::max(last_duration, dependencies_.clock.get_time() - *start_time_);
+  return std::max(dependencies_.last_duration.value_or(assumed_duration_), get_running_time());
 }
 
 bool Checkpointer::has_sealed_generation() const {

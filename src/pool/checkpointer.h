@@ -34,6 +34,10 @@ class Checkpointer {
 
   // The duration of the last checkpoint, or of the running one if that is longer.
   [[nodiscard]] Duration get_checkpoint_duration() const;
+  // Zero while none runs.
+  [[nodiscard]] Duration get_running_time() const {
+    return start_time_ ? dependencies_.clock.get_time() - *start_time_ : Duration::zero();
+  }
 
  private:
   [[nodiscard]] bool has_sealed_generation() const;

@@ -42,6 +42,9 @@ class PoolServer {
   void request_checkpoint() { checkpointer_.request_checkpoint(); }
   // JournalRing::get_usable_bytes() has grown without a checkpoint.
   void handle_journal_space() { admission_.admit_queued_requests(); }
+  [[nodiscard]] Duration get_checkpoint_running_time() const {
+    return checkpointer_.get_running_time();
+  }
   void set_writes_paused(bool is_paused);
   [[nodiscard]] uint64_t get_duplicate_count() const { return write_path_.get_duplicate_count(); }
   [[nodiscard]] proto::PoolSpace describe_space() const { return space_reporter_.describe_space(); }

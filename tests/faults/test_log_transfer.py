@@ -94,5 +94,7 @@ def test_power_cut_reads_only_lost_journal_pages(pair: IsolatedPair, load: Recor
             for offset in range(MIB, 32 * MIB, 8 * MIB):
                 journal.seek(offset)
                 journal.write(bytes(MIB // 4))
+        read_bytes = count_disk_bytes(pair, SHELVES, "log_read")
         pair.start_nodes(OWNER)
         pair.wait_for_owner(OWNER)
+        assert count_disk_bytes(pair, SHELVES, "log_read") - read_bytes >= MIB

@@ -4,6 +4,7 @@
 
 #include "manager/admin/admin_client.h"
 #include "manager/admin/host_path_report.h"
+#include "protocol/handover_rules.h"
 #include "runtime/condition.h"
 
 namespace pairstore {
@@ -85,7 +86,9 @@ class PoolMover {
       const Result<proto::AdminReply> reply =
           co_await request_move(view, is_takeover, last_contact_time);
       if (reply) append_loss_report(loss_report, *reply);
-      if (reply || is_resyncing(view)) last_progress_time = runtime_.get_time();
+      if (reply || is_resyncing(view) || reply.error().message.contains(kSlowCheckpointVeto)) {
+        last_progress_time = runtime_.get_time();
+      }
       obstacle_timeout = std::max(obstacle_timeout, get_obstacle_timeout(view));
       const bool is_expired =
           runtime_.get_time() >= std::min(deadline, last_progress_time + obstacle_timeout);

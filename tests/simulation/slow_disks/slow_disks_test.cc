@@ -242,6 +242,26 @@ TEST_P(SlowCheckpointsTest, NewOwnerKeepsSpaceForTheDatabaseUntilItsFirstCheckpo
   }
 }
 
+TEST_P(SlowCheckpointsTest, RepeatedHandoversLetEachCheckpointFinish) {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    cluster_.get_shelf(index).set_data_write_limit(kMiB / 2);
+  }
+  start_load();
+  world_.run_for(60s);
+  auto& probe_counts = get_test_hooks().probe_counts;
+  for (size_t index = 0; index < 6; ++index) {
+    const uint64_t checkpoint_count = probe_counts["checkpoint.committed"];
+    world_.run_for(9s);
+    for (int attempt = 0; !world_.run_task(cluster_.hand_over(index % 2)); ++attempt) {
+      ASSERT_LT(attempt, 600);
+      world_.run_for(100ms);
+    }
+    EXPECT_GT(probe_counts["checkpoint.committed"], checkpoint_count);
+  }
+  fmt::print("longest log write: {} ms\n", to_milliseconds(get_longest_log_write()));
+  EXPECT_LT(to_seconds(get_longest_log_write()), 5);
+}
+
 using SlowDisksRecoveryTest = SlowDisksTest;
 
 TEST_P(SlowDisksRecoveryTest, DiskLogIsRecoveredAfterBothControllersLosePower) {

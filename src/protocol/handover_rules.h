@@ -1,0 +1,10 @@
+#pragma once
+
+#include <string_view>
+
+namespace pairstore {
+
+// Starts the veto of an owner that is in a slow checkpoint. It ends by itself, so callers wait.
+inline constexpr std::string_view kSlowCheckpointVeto = "a slow checkpoint is running";
+
+}  // namespace pairstore
