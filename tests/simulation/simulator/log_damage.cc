@@ -35,6 +35,8 @@ void damage_log_disk(RunContext& context, size_t shelf_index) {
   if (std::ranges::count(shelf.get_storage().list_paths(), path) == 0 || record.epoch() == 0)
     return;
   SimulatedFile& file = shelf.get_storage().get_file(path);
+  // A blank disk holds no record, and a shelf rightly refuses to label a file that is not blank.
+  if (is_all_zero(file.read_bytes(0, kDiskLabelSize))) return;
   const uint64_t capacity = record.journal_capacity_bytes();
   const LastLogRecord last = find_last_log_record(file.read_bytes(kDiskLabelSize, capacity),
                                                   decode_position(record.committed()));
