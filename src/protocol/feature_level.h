@@ -13,9 +13,11 @@ using FeatureLevel = uint32_t;
 inline constexpr FeatureLevel kFirstFeatureLevel = 1;
 // A partner below this level acknowledges records that it cannot apply, so it is never a mirror.
 inline constexpr FeatureLevel kMinMirrorFeatureLevel = 2;
-// Adds typed writer identities, and this release's other new records, fields and decisions.
+// Release b565d36. Adds typed writer identities, among other records, fields and decisions.
 inline constexpr FeatureLevel kThirdFeatureLevel = 3;
-inline constexpr FeatureLevel kSupportedFeatureLevel = kThirdFeatureLevel;
+// Adds this release's new records, fields and decisions.
+inline constexpr FeatureLevel kFourthFeatureLevel = 4;
+inline constexpr FeatureLevel kSupportedFeatureLevel = kFourthFeatureLevel;
 
 // Returns the level of a MailboxRecord, PeerStatus or MirrorStart. Release 0.1.0 leaves it 0.
 template <typename Message>
