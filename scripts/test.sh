@@ -3,7 +3,7 @@
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-ALL_STAGES=(unit system simulator sanitizers threads model lint)
+ALL_STAGES=(unit system reproducers simulator sanitizers threads model lint)
 
 run_unit_tests() {
   ctest --test-dir "$1" -j "$JOB_COUNT" --timeout 1500 --output-on-failure --no-tests=error |
@@ -39,6 +39,11 @@ run_stage() {
       scripts/build_release.sh f8caeae
       if command -v micromamba >/dev/null; then scripts/build_portable.sh; fi
       run_pytest
+      ;;
+    reproducers)
+      build_release_tree
+      # The scripts wait most of the time.
+      /usr/bin/python3 -m pytest -q -r fEX -n $(((JOB_COUNT + 1) / 2)) tests/reproducers
       ;;
     simulator)
       configure_unity_tree build/simulator -DPAIRSTORE_TEST_HOOKS=ON

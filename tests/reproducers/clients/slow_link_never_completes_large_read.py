@@ -1,0 +1,52 @@
+# Known issue: shows in every run.
+"""A slow path delays requests, and they resume by themselves.
+
+The path from the controllers to one host carries 800 kbit/s without loss, so 256 KiB take 2.7 s.
+The host reads 256 KiB once.
+--control reads the same bytes in four requests of 64 KiB.
+"""
+
+import subprocess
+import time
+
+import nbd
+from client_support import (IS_CONTROL, connect_nbd, make_group_prefix, register_host, run_scenario,
+                            set_packet_filter, start_cluster, start_gateway)
+
+GROUP_ID = 4001
+TOTAL_SIZE = 256 * 1024
+TIMEOUT_SECONDS = 45
+
+
+def run_case(stack, directory):
+    subprocess.run("ip link set lo mtu 1500 gso_max_segs 1", shell=True, check=True)
+    cluster = start_cluster(stack, directory)
+    cluster.create_volume("records")
+    set_packet_filter(
+        f"meta skgid {GROUP_ID} ct mark set 1", "ct mark 1 ct direction reply meta priority set 1:1"
+    )
+    host = register_host(cluster, "db1", "records").with_prefix(make_group_prefix(GROUP_ID))
+    start_gateway(stack, host, "records", directory / "nbd.sock")
+    client = connect_nbd(directory / "nbd.sock", "records")
+    client.pwrite(b"x" * TOTAL_SIZE, 0)
+    subprocess.run(
+        (
+            "tc qdisc add dev lo root handle 1: htb && "
+            "tc class add dev lo parent 1: classid 1:1 htb rate 800kbit"
+        ),
+        shell=True,
+        check=True,
+    )
+    size = TOTAL_SIZE // 4 if IS_CONTROL else TOTAL_SIZE
+    start_time = time.monotonic()
+    for offset in range(0, TOTAL_SIZE, size):
+        cookie = client.aio_pread(nbd.Buffer(size), offset)
+        while not client.aio_command_completed(cookie):
+            if time.monotonic() - start_time > TIMEOUT_SECONDS:
+                return True, f"the read is unanswered after {TIMEOUT_SECONDS} s"
+            client.poll(100)
+    duration = time.monotonic() - start_time
+    return duration > 15, f"the bytes arrived after {duration:.1f} s"
+
+
+run_scenario(run_case)

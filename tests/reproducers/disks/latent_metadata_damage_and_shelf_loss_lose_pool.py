@@ -1,0 +1,88 @@
+# Known issue: shows in every run.
+"""One corrupt sector of unchanged metadata and the loss of one shelf lose the whole pool.
+
+A 4+2 pool has 400 volumes. One 4 KiB sector of its volume catalog is latently corrupt on one disk.
+Hosts go on writing, and the checkpoints neither read that part of the catalog nor write it again.
+Then all nodes of the pair crash, and another shelf returns with an empty directory.
+
+Expected: the pool returns. With the bug it stays offline for good, although all host data is
+intact.
+--control leaves the corruption out.
+"""
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+from disk_support import (BLOCK_SIZE, IS_CONTROL, MIB, Cluster, SetupError, fill_volume,
+                          replace_cell, run_script, verify_volume, write_blocks)
+
+BLOCK_COUNT = 4 * MIB // BLOCK_SIZE
+BLOB_KIND = 2
+NODES = ("pair0-a", "pair0-b", "pair0-shelf0", "pair0-shelf1", "pair0-shelf2")
+
+
+def main():
+    with Cluster("256M", "32M", {"journal.sync": "true"}) as cluster:
+        cluster.create_volume("volume", "4M")
+        with ThreadPoolExecutor(4) as executor:
+            list(
+                executor.map(
+                    lambda index: cluster.create_volume(f"{index:04}-{'x' * 55}", "1M"), range(400)
+                )
+            )
+        # An owner's first checkpoint writes all metadata, so the current copy is easy to find.
+        cluster.run("takeover", "pair0-a")
+        cluster.wait_for_redundancy()
+        with cluster.attach("volume") as handle:
+            fill_volume(handle, BLOCK_COUNT)
+            cluster.wait_for_checkpoint()
+            header = [
+                header
+                for header in cluster.list_stripe_headers()
+                if sum(tag[0] == BLOB_KIND for tag in header.tags) >= 8
+            ][-1]
+            # Cells 4 to 7 form the stripe's second row. The header's column holds cell 4.
+            cell_index = next(
+                index
+                for index in range(4, len(header.tags) - 2, 4)
+                if header.tags[index - 1][0] == BLOB_KIND
+            )
+            offset = header.offset + cell_index // 4 * BLOCK_SIZE
+            if not IS_CONTROL and b"xxxxxxxx" not in replace_cell(header.path, offset):
+                raise SetupError(
+                    f"offset {offset} of {header.path} does not hold the volume catalog"
+                )
+            for version in range(1, 4):
+                write_blocks(handle, range(16), version)
+                cluster.wait_for_checkpoint()
+
+        lost_shelf = f"pair0-shelf{(header.shelf_index + 1) % 3}"
+        cluster.run_dev("kill", *NODES)
+        shutil.rmtree(f"{cluster.directory}/{lost_shelf}")
+        os.mkdir(f"{cluster.directory}/{lost_shelf}")
+        cluster.run_dev("start", *NODES, check=False)
+        try:
+            cluster.wait_for_pool(20, state="online")
+        except SetupError:
+            print(cluster.run("status").stdout)
+            for controller in NODES[:2]:
+                result = cluster.run("takeover", controller, "--accept-data-loss", check=False)
+                print(f"`takeover {controller} --accept-data-loss` exits with {result.returncode}")
+            if cluster.get_pool()["state"] != "online":
+                print(
+                    "BUG: the pool stays offline after one corrupt sector and the loss of one shelf"
+                )
+                return 1
+        with cluster.attach("volume") as handle:
+            unreadable_indexes, wrong_indexes = verify_volume(
+                handle, BLOCK_COUNT, lambda index: 3 * (index < 16)
+            )
+    has_bug = bool(unreadable_indexes or wrong_indexes)
+    print(
+        f"{'BUG' if has_bug else 'OK'}: the pool is online, with"
+        f" {len(unreadable_indexes)} unreadable and {len(wrong_indexes)} wrong blocks"
+    )
+    return int(has_bug)
+
+
+run_script(main)

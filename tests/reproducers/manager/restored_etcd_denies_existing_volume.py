@@ -1,0 +1,50 @@
+# Known issue: shows in every run.
+"""A restored etcd answers 503 until it has caught up, never "does not exist".
+
+etcd is backed up during a resize of a volume, which later moves to pair1. etcd is restored while
+pair1 is offline. The manager then answers that the volume does not exist.
+
+--control: the backup is taken after the resize has returned.
+"""
+
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+from control_plane_support import IS_CONTROL, list_pair_nodes, run_script, start_cluster
+
+from cluster.etcd import read_prefix
+from harness.waiting import wait_until
+
+
+def back_up_etcd(cluster):
+    cluster.run_dev("pause", "etcd")
+    shutil.copytree(cluster.directory / "etcd", cluster.directory / "backup")
+    cluster.run_dev("resume", "etcd")
+
+
+def run_case():
+    with start_cluster(pair_count=2) as cluster, ThreadPoolExecutor() as executor:
+        cluster.create_volume("records", "1M", "pair0-a")
+        cluster.wait_for_pools(journal_used_bytes=0)
+        # Slow shelves keep the resize in progress for long enough.
+        shelves = list_pair_nodes("pair0")[4:6]
+        cluster.run_dev("pause", *shelves)
+        resize = executor.submit(cluster.run, "volume", "resize", "records", "--size", "2M")
+        wait_until(lambda: read_prefix(cluster, "intents/"), "the resize has begun", 10, 0.005)
+        if not IS_CONTROL:
+            back_up_etcd(cluster)
+        cluster.run_dev("resume", *shelves)
+        resize.result()
+        if IS_CONTROL:
+            back_up_etcd(cluster)
+        cluster.run("volume", "move", "records", "--to", "pair1-a")
+
+        cluster.run_dev("kill", *list_pair_nodes("pair1")[:4], "etcd")
+        shutil.rmtree(cluster.directory / "etcd")
+        (cluster.directory / "backup").rename(cluster.directory / "etcd")
+        cluster.run_dev("start", "etcd")
+        result = cluster.run("volume", "show", "records", "--timeout", "2s", expected_status=None)
+        return "does not exist" in result.stderr, f"volume show: {result.stderr.strip()}"
+
+
+run_script(run_case)

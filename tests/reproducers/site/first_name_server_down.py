@@ -1,0 +1,50 @@
+# Known issue: shows in every run.
+"""Commands work while the first of two name servers is down.
+
+The cluster file has host names. The first name server stops answering, so each lookup succeeds
+after glibc's default timeout of 5 s. `status` must not report the healthy nodes as down, and volume
+commands and `attach` must work. With --control, both name servers answer.
+"""
+
+import time
+
+from site_support import (BLOCK_SIZE, HOST_NAMES, IS_CONTROL, NameServer, SetupError,
+                          VerifyingWriter, connect_nbd, run_case)
+
+
+def check_case(site):
+    first_server = NameServer("127.0.0.53")
+    NameServer("127.0.0.54")
+    site.replace_system_file("/etc/resolv.conf", "nameserver 127.0.0.53\nnameserver 127.0.0.54\n")
+    site.generate_config(machines=HOST_NAMES).start_nodes()
+    site.create_volume("data")
+    site.create_volume("other")
+    writer = VerifyingWriter(site.start_gateway("data").uri)
+    first_server.is_silent = not IS_CONTROL
+    failures = []
+    status = site.run_json("status")
+    print(site.run("status").output)
+    if offline_pools := [pool for pool in status["pools"] if pool["state"] != "online"]:
+        failures.append(f"status reports {len(offline_pools)} serving pools as offline")
+    for arguments in (
+        ("volume", "create", "new", "--size", "1M"),
+        ("snapshot", "create", "data@one"),
+        ("takeover", "pair0-a"),
+    ):
+        start_time = time.monotonic()
+        result = site.run(*arguments, check=False)
+        print(
+            arguments, f"{time.monotonic() - start_time:.1f} s:", result.returncode, result.output
+        )
+        if result.returncode != 0:
+            failures.append(f"`{' '.join(arguments[:2])}` fails")
+    try:
+        connect_nbd(site.start_gateway("other").uri).pread(BLOCK_SIZE, 0)
+    except SetupError as error:
+        print(error)
+        failures.append("`attach` fails")
+    has_bug, summary = writer.verify_progress()
+    return has_bug or bool(failures), "; ".join([*failures, f"attached host: {summary}"])
+
+
+run_case(check_case)

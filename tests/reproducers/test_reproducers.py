@@ -1,0 +1,49 @@
+"""Runs each script of the subdirectories. README.md has their conventions."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import BUILD_DIRECTORY, REPOSITORY_ROOT
+
+DIRECTORY = Path(__file__).parent
+TIMEOUT_SECONDS = 600
+
+
+class BugShowsError(Exception):
+    """A script has exited with status 1."""
+
+
+def make_parameter(path):
+    header = path.read_text().partition('"""')[0].splitlines()
+    marks = []
+    for frequency in ("every run", "some runs"):
+        if f"# Known issue: shows in {frequency}." in header:
+            marks.append(pytest.mark.xfail(raises=BugShowsError, strict=frequency == "every run"))
+    return pytest.param(path, id=f"{path.parent.name}/{path.stem}", marks=marks)
+
+
+SCRIPTS = [path for path in sorted(DIRECTORY.glob("*/*.py")) if not path.stem.endswith("_support")]
+
+
+@pytest.mark.parametrize("path", [make_parameter(path) for path in SCRIPTS])
+def test_script(path, tmp_path):
+    environment = {
+        "PAIRSTORE_BINARY": str(BUILD_DIRECTORY / "pairstore"),
+        **os.environ,
+        "PYTHONPATH": str(DIRECTORY.parent),
+    }
+    # A file, because a process that outlives the script would keep a pipe open.
+    output_path = tmp_path / "output"
+    with output_path.open("w") as output_file:
+        exit_status = subprocess.call(
+            ["timeout", "--signal=INT", "--kill-after=30", str(TIMEOUT_SECONDS), sys.executable,
+             path], cwd=REPOSITORY_ROOT, env=environment, stdin=subprocess.DEVNULL,
+            stdout=output_file, stderr=output_file)
+    output = output_path.read_text(errors="replace")[-4000:]
+    if exit_status == 1:
+        raise BugShowsError(output)
+    assert exit_status == 0, f"the set-up failed:\n{output}"
