@@ -43,13 +43,24 @@ const char* find_third_level_feature(const proto::JournalCommand& command) {
   return nullptr;
 }
 
+// The same for feature level 4.
+const char* find_fourth_level_feature(const proto::JournalCommand& command) {
+  if (command.host_command().request_digest() != 0) return "request digests";
+  return nullptr;
+}
+
 Status check_command_level(const proto::JournalCommand& command, FeatureLevel level) {
-  const char* feature = level < kThirdFeatureLevel ? find_third_level_feature(command) : nullptr;
-  if (feature == nullptr) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "the pool is at feature level {}, and stores {} from level {}; upgrade both "
-                    "of its controllers",
-                    level, feature, kThirdFeatureLevel);
+  for (const auto& [required_level, find_feature] :
+       {std::pair(kThirdFeatureLevel, &find_third_level_feature),
+        std::pair(kFourthFeatureLevel, &find_fourth_level_feature)}) {
+    const char* feature = level < required_level ? find_feature(command) : nullptr;
+    if (feature == nullptr) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the pool is at feature level {}, and stores {} from level {}; upgrade both "
+                      "of its controllers",
+                      level, feature, required_level);
+  }
+  return {};
 }
 
 }  // namespace

@@ -69,6 +69,11 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
   result.set_catalog_generation(state_.get_catalog().get_generation());
   result.set_stores_manager_records(is_administrator &&
                                     replication_.get_pool_feature_level() >= kThirdFeatureLevel);
+  if (is_administrator && replication_.get_pool_feature_level() >= kFourthFeatureLevel) {
+    const uint64_t digest = query->request_digest();
+    result.set_is_request_applied(digest != 0 &&
+                                  state_.get_applied_requests().contains_digest(digest));
+  }
   Status status;
   if (is_administrator && query->volume_name() == kHostRecordSelector) {
     std::vector<std::reference_wrapper<const proto::HostRecord>> hosts;

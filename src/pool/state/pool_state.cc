@@ -39,7 +39,7 @@ bool may_affect_any_read(const proto::JournalCommand& command) {
 
 std::vector<SharedBytes> EncodedMetadata::list_parts() const {
   std::vector<SharedBytes> parts;
-  for (const SharedPageList& pages : {volume_pages, access_pages}) {
+  for (const SharedPageList& pages : {volume_pages, access_pages, request_pages}) {
     if (pages) parts.insert(parts.end(), pages->begin(), pages->end());
   }
   for (const SharedBytes* part : {&hosts, &moves, &manager_records, &other_fields}) {
@@ -59,6 +59,7 @@ Task<Status> PoolState::load_checkpoint(SharedBytes metadata, YieldFunction yiel
   exports_.load(*message);
   imports_.load(*message);
   manager_records_.load(*message);
+  applied_requests_.load(*message);
   generations_.clear();
   generations_.push_back({.begin_offset = ring_.get_tail().offset});
   checkpoint_metadata_ = {.other_fields = std::move(metadata)};
@@ -165,7 +166,10 @@ Status PoolState::apply_command(const JournalRecord& record) {
     case proto::JournalCommand::kHostCommand: {
       ++metadata_version_;
       const proto::Command& host_command = command->host_command();
+      const uint64_t digest = host_command.request_digest();
+      if (digest != 0 && applied_requests_.contains_digest(digest)) return {};
       Status status = apply_host_command(host_command, record.header);
+      if (status && digest != 0) applied_requests_.add_digest(digest);
       // The operation stands even if the table is full.
       if (status && host_command.has_success_record()) {
         std::ignore = manager_records_.put_record(host_command.success_record());
@@ -349,6 +353,7 @@ void PoolState::seal_generation(const JournalPosition& end) {
   encoded.access_pages = access_.list_pages();
   encoded.volume_pages = catalog_.list_pages();
   if (std::exchange(may_have_changed_tables_, false)) {
+    encoded.request_pages = applied_requests_.list_pages();
     encode_part(encoded.hosts,
                 [this](PoolMetadata& part) { access_.save_attributes(*part.mutable_access()); });
     encode_part(encoded.moves, [this](PoolMetadata& part) {

@@ -5,6 +5,7 @@
 #include "pool/access/access_control.h"
 #include "pool/moves/export_table.h"
 #include "pool/moves/import_table.h"
+#include "pool/state/applied_request_table.h"
 #include "pool/state/index_generation.h"
 #include "pool/state/manager_record_table.h"
 #include "pool/state/metadata_parser.h"
@@ -19,9 +20,10 @@ struct EncodedMetadata {
   // Returns the parts that are not empty.
   [[nodiscard]] std::vector<SharedBytes> list_parts() const;
 
-  SharedPageList volume_pages;  // Can be null.
-  SharedPageList access_pages;  // Can be null.
-  SharedBytes hosts;            // The rest of the AccessState.
+  SharedPageList volume_pages;   // Can be null.
+  SharedPageList access_pages;   // Can be null.
+  SharedPageList request_pages;  // Can be null.
+  SharedBytes hosts;             // The rest of the AccessState.
   SharedBytes moves;
   SharedBytes manager_records;
   SharedBytes other_fields;  // Mostly the sessions, which change with every write.
@@ -69,6 +71,9 @@ class PoolState {
   [[nodiscard]] const ExportTable& get_exports() const { return exports_; }
   [[nodiscard]] const ImportTable& get_imports() const { return imports_; }
   [[nodiscard]] const ManagerRecordTable& get_manager_records() const { return manager_records_; }
+  [[nodiscard]] const AppliedRequestTable& get_applied_requests() const {
+    return applied_requests_;
+  }
   // Oldest first. The last one is open, and the others are sealed.
   [[nodiscard]] const std::deque<JournalGeneration>& get_generations() const {
     return generations_;
@@ -109,6 +114,7 @@ class PoolState {
   ExportTable exports_{catalog_, access_};
   ImportTable imports_{catalog_, access_};
   ManagerRecordTable manager_records_;
+  AppliedRequestTable applied_requests_;
   std::deque<JournalGeneration> generations_{1};
   EncodedMetadata checkpoint_metadata_;
   EncodedMetadata sealed_metadata_;      // As of the last boundary.
