@@ -24,6 +24,7 @@ int main(int argc, char** argv) {
       pairstore::add_connect_command,   pairstore::add_top_command,
       pairstore::add_support_command,
   };
+  pairstore::reserve_standard_descriptors();
   pairstore::raise_descriptor_limit();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("cli"));  // Only results go to stdout.
   return pairstore::run_command_line(kCommands, argc, argv);

@@ -11,7 +11,7 @@
 namespace pairstore {
 namespace {
 
-// The certificate is written last, so that an interrupted call can be repeated.
+// The certificate is written last, so that it never exists without its key.
 Status write_certified_key(const ClusterConfig& config, const std::string& name,
                            const CertifiedKey& key) {
   Status status = write_private_file(get_private_key_path(config, name), key.encode_key());
@@ -48,6 +48,13 @@ Result<std::vector<std::string>> create_missing_certificates(ClusterConfig confi
   std::error_code ignored_error;  // Writing a file reports it.
   std::filesystem::create_directories(config.certificate_directory, ignored_error);
   if (!std::filesystem::exists(get_certificate_path(config, kAuthorityName), ignored_error)) {
+    const std::string key_path = get_private_key_path(config, kAuthorityName);
+    if (std::filesystem::exists(key_path, ignored_error)) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "{} exists, but {} is missing; copy that certificate from a node, or move "
+                        "the key away to create a new authority",
+                        key_path, get_certificate_path(config, kAuthorityName));
+    }
     const CertifiedKey authority = create_authority();
     if (const Status status = write_certified_key(config, kAuthorityName, authority); !status) {
       return forward_error(status);

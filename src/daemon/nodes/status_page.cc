@@ -143,8 +143,9 @@ void StatusPage::report_exit() {
 }
 
 bool StatusPage::wait_for_exit(Duration timeout) {
-  const timespec deadline = absl::ToTimespec(absl::Now() + absl::FromChrono(timeout));
-  const int result = pthread_mutex_timedlock(&layout_->liveness_mutex, &deadline);
+  const timespec deadline = absl::ToTimespec(
+      absl::FromChrono(std::chrono::steady_clock::now().time_since_epoch() + timeout));
+  const int result = pthread_mutex_clocklock(&layout_->liveness_mutex, CLOCK_MONOTONIC, &deadline);
   if (result == ETIMEDOUT) return false;
   if (result == EOWNERDEAD) pthread_mutex_consistent(&layout_->liveness_mutex);
   pthread_mutex_unlock(&layout_->liveness_mutex);

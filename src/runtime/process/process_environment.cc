@@ -1,11 +1,14 @@
 #include "runtime/process/process_environment.h"
 
+#include <fcntl.h>
 #include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
+#include <future>
 
 #include "base/error.h"
 #include "base/logger.h"
@@ -15,6 +18,7 @@ namespace pairstore {
 namespace {
 
 constexpr size_t kMaxQueuedLogLines = 8192;
+constexpr std::chrono::seconds kLogFlushTimeout{2};
 
 sigset_t make_handled_signal_set() {
   sigset_t signals;
@@ -24,6 +28,13 @@ sigset_t make_handled_signal_set() {
 }
 
 }  // namespace
+
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    // open() returns the lowest free descriptor.
+    if (fcntl(descriptor, F_GETFD) < 0) PAIRSTORE_CHECK(open("/dev/null", O_RDWR) == descriptor);
+  }
+}
 
 void raise_descriptor_limit() {
   rlimit limit{};
@@ -46,6 +57,15 @@ class ProcessEnvironment::AsyncLogging {
   ~AsyncLogging() {
     spdlog::set_default_logger(previous_logger_);
     set_log_format(LogFormat::kText);
+    // A reader of standard error that has stalled must not prevent an exit or a restart.
+    std::packaged_task<void()> flush([pool = std::move(thread_pool_)]() mutable { pool.reset(); });
+    const std::future<void> flushed = flush.get_future();
+    std::thread thread(std::move(flush));
+    if (flushed.wait_for(kLogFlushTimeout) == std::future_status::ready) {
+      thread.join();
+    } else {
+      thread.detach();
+    }
   }
 
  private:

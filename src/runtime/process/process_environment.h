@@ -5,12 +5,16 @@
 
 namespace pairstore {
 
+// Opens /dev/null for each closed standard descriptor, so that no data file or socket gets its
+// number and receives log lines. Call it before any file is opened.
+void reserve_standard_descriptors();
+
 // Raises the soft limit on open file descriptors to the hard limit.
 void raise_descriptor_limit();
 
 // The process-wide state of a daemon: signal mask, descriptor limit, asynchronous logging to
 // standard error and the warning before memory runs out. Construct it before any other thread
-// exists. Destroying it flushes the log.
+// exists. Destroying it flushes the log, unless standard error blocks.
 class ProcessEnvironment {
  public:
   ProcessEnvironment();

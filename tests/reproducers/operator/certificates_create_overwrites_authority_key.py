@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """The remedy of PairstoreCertificateExpiring renews certificates without breaking the cluster.
 
 docs/deployment.md keeps ca.key offline. The operator brings it into a certificate directory that

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """The watchdog kills a controller that hangs for 10 s, whatever the wall clock does.
 
 The watchdog's wall clock becomes one hour fast, and is then corrected, as by an NTP step.

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A controller's log lines never reach its journal.
 
 pair0-b is started with standard output and standard error closed (`>&- 2>&-`). A shelf restarts a

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A log reader that stalls blocks neither I/O nor a restart.
 
 The standard error of pair0-a and of the gateway is a full pipe, as when the system journal hangs.
