@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "ha/mirror/journal_read_service.h"
+#include "ha/mirror/mirror_protocol.h"
 #include "ha/ownership_record.h"
 #include "ha/recovery/chain_merge.h"
 #include "ha/recovery/log_tail.h"
@@ -34,20 +35,30 @@ Task<> scan_from_head(Clock& clock, JournalRing& ring) {
   }
 }
 
-// Returns false unless the partner has an intact successor of the ring's head.
-Task<bool> copy_next_record_from_partner(const NodeContext& node) {
+// Copies the successor of the ring's head, if it is intact in bytes, which start at begin_offset.
+bool try_copy_next_record(JournalRing& ring, uint64_t begin_offset, ByteSpan bytes) {
+  const ByteSpan rest =
+      bytes.subspan(std::min(ring.get_head().offset - begin_offset, bytes.size()));
+  ByteSpan payload = rest;
+  const std::optional<RecordHeader> header = consume_struct<RecordHeader>(payload);
+  if (!header) return false;
+  const uint64_t record_size = get_record_size(header->get_payload_size());
+  return record_size <= rest.size() && ring.try_append_copy(rest.first(record_size));
+}
+
+// Repairs as many records as one read of the partner's journal covers, and returns their number.
+Task<size_t> copy_records_from_partner(const NodeContext& node) {
   JournalRing& ring = node.replica.get_ring();
   const uint64_t offset = ring.get_head().offset;
-  const Result<Bytes> header_bytes = co_await read_partner_journal(
-      node.runtime, node.get_settings(), node.partner, offset, sizeof(RecordHeader));
-  if (!header_bytes) co_return false;
-  ByteSpan input = *header_bytes;
-  const RecordHeader header = consume_struct<RecordHeader>(input).value_or(RecordHeader());
-  if (header.lsn != ring.get_head().lsn + 1) co_return false;
-  const Result<Bytes> record =
-      co_await read_partner_journal(node.runtime, node.get_settings(), node.partner, offset,
-                                    get_record_size(header.get_payload_size()));
-  co_return record&& ring.try_append_copy(*record);
+  const uint64_t size = ring.get_contiguous_bytes(offset, offset + kMaxJournalReadSize).size();
+  const Result<Bytes> bytes =
+      co_await read_partner_journal(node.runtime, node.get_settings(), node.partner, offset, size);
+  size_t record_count = 0;
+  while (bytes && !has_acknowledged_records(node) && try_copy_next_record(ring, offset, *bytes)) {
+    ++record_count;
+    co_await scan_from_head(node.runtime, ring);
+  }
+  co_return record_count;
 }
 
 // Returns the positions at which the parts of the disk log start. Each of them is committed.
@@ -161,8 +172,8 @@ Task<Status> repair_scanned_journal(const NodeContext& node, const proto::Mailbo
   const JournalPosition acknowledged = node.replica.journal.get_acknowledged_position();
   while (!has_acknowledged_records(node)) {
     const Lsn damaged_lsn = ring.get_head().lsn + 1;
-    const bool is_repaired = co_await copy_next_record_from_partner(node);
-    if (!is_repaired) {
+    const size_t repaired_count = co_await copy_records_from_partner(node);
+    if (repaired_count == 0) {
       record_probe("recovery.journal_damaged");
       co_return make_error(ErrorCode::kDataLoss,
                            "the journal of {0} is damaged at LSN {1}, but it has acknowledged LSN "
@@ -172,10 +183,9 @@ Task<Status> repair_scanned_journal(const NodeContext& node, const proto::Mailbo
                            record.current_owner());
     }
     record_probe("recovery.record_repaired");
-    ++ring.get_damage_table().get_counters().repaired_range_count;
-    node.logger.log_warning("repaired journal record {} from the journal of {}", damaged_lsn,
-                            node.get_partner_name());
-    co_await scan_from_head(node.runtime, ring);
+    ring.get_damage_table().get_counters().repaired_range_count += repaired_count;
+    node.logger.log_warning("repaired journal record {} and {} later ones from the journal of {}",
+                            damaged_lsn, repaired_count - 1, node.get_partner_name());
   }
   co_return Status();
 }

@@ -14,6 +14,12 @@ bool has_sectors(const RecordHeader& header) {
   return header.type == RecordType::kWrite && header.length % kSectorSize == 0;
 }
 
+// Returns the part of the header at record_offset that prefix_crc covers.
+ChecksummedRange make_prefix_range(uint64_t record_offset, uint32_t prefix_crc) {
+  constexpr uint32_t kCrcSize = sizeof(RecordHeader::crc);
+  return {record_offset + kCrcSize, sizeof(RecordHeader) - kCrcSize, prefix_crc};
+}
+
 }  // namespace
 
 uint64_t JournalRing::get_usable_bytes() const {
@@ -184,6 +190,18 @@ ChecksummedRange JournalRing::get_sector_range(uint64_t offset, size_t sector_co
   return {.offset = offset, .size = static_cast<uint32_t>(sector_count * kSectorSize), .crc = crc};
 }
 
+std::vector<ChecksummedRange> JournalRing::list_adjacent_headers(uint64_t offset) const {
+  const auto live = std::ranges::upper_bound(live_records_, offset, {}, &LiveRecord::end_offset);
+  if (offset < tail_.offset || live == live_records_.end()) return {};
+  const uint64_t record_offset =
+      live == live_records_.begin() ? tail_.offset : std::prev(live)->end_offset;
+  std::vector headers{make_prefix_range(record_offset, live->prefix_crc)};
+  if (std::next(live) != live_records_.end() && live->end_offset % get_capacity() != 0) {
+    headers.push_back(make_prefix_range(live->end_offset, std::next(live)->prefix_crc));
+  }
+  return headers;
+}
+
 void JournalRing::restore_bytes(uint64_t offset, ByteSpan bytes) {
   pins_.wait_for_release();
   if (offset >= tail_.offset && offset < head_.offset) copy_into(get_rest_of_lap(offset), bytes);
@@ -221,8 +239,7 @@ bool JournalRing::verify_record(uint64_t offset, const LiveRecord& live) {
     return false;
   }
   if (compute_prefix_crc(header) != live.prefix_crc) {
-    damage_table_.report_damage(
-        {offset + sizeof(header.crc), sizeof(header) - sizeof(header.crc), live.prefix_crc});
+    damage_table_.report_damage(make_prefix_range(offset, live.prefix_crc));
     return false;
   }
   const JournalRecord record = make_record(offset, header);

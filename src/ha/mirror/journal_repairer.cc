@@ -46,7 +46,7 @@ Task<> JournalRepairer::run_repairs() {
       const auto ranges = damage_.list_nearby_ranges(offset, kMaxAttemptSpan, ring_.get_capacity());
       if (ranges.empty()) break;
       offset = ranges.back().get_end_offset();
-      Attempt attempt{.offset = ranges.front().offset, .end_offset = offset, .ranges = ranges};
+      Attempt attempt = make_attempt(ranges);
       co_await run_attempt(attempt);
     }
     if (damage_.get_range_count() == 0) {
@@ -55,6 +55,20 @@ Task<> JournalRepairer::run_repairs() {
       co_await sleep_for(node_.runtime, node_.get_settings().detection.heartbeat_interval);
     }
   }
+}
+
+JournalRepairer::Attempt JournalRepairer::make_attempt(
+    const std::vector<ChecksummedRange>& ranges) const {
+  Attempt attempt{.offset = ranges.front().offset,
+                  .end_offset = ranges.back().get_end_offset(),
+                  .ranges = ranges};
+  for (const ChecksummedRange& range : {ranges.front(), ranges.back()}) {
+    for (const ChecksummedRange& header : ring_.list_adjacent_headers(range.offset)) {
+      attempt.offset = std::min(attempt.offset, header.offset);
+      attempt.end_offset = std::max(attempt.end_offset, header.get_end_offset());
+    }
+  }
+  return attempt;
 }
 
 Task<> JournalRepairer::run_attempt(Attempt& attempt) {
@@ -114,12 +128,24 @@ void JournalRepairer::finish_read(Attempt& attempt, bool has_succeeded) {
   condition_.notify_all();
 }
 
+// The same offset of a copy that has missed the record holds an earlier lap. Its CRC can be equal,
+// for example if every sector of the host ends with its own CRC, so a header must match too.
+bool JournalRepairer::has_record_of_range(uint64_t copy_offset, ByteSpan copy,
+                                          const ChecksummedRange& range) const {
+  const std::vector<ChecksummedRange> headers = ring_.list_adjacent_headers(range.offset);
+  if (!headers.empty() && range.offset <= headers.front().offset) return true;  // Not host data.
+  return std::ranges::any_of(headers, [&](const ChecksummedRange& header) {
+    return header.offset >= copy_offset && header.get_end_offset() <= copy_offset + copy.size() &&
+           header.is_content_correct(copy.subspan(header.offset - copy_offset, header.size));
+  });
+}
+
 void JournalRepairer::restore_ranges(Attempt& attempt, uint64_t copy_offset, ByteSpan copy,
                                      std::string_view source_name) {
   size_t restored_count = 0;
   for (const ChecksummedRange& range : std::exchange(attempt.ranges, {})) {
     const Bytes bytes = copy_bytes(copy.subspan(range.offset - copy_offset, range.size));
-    if (!range.is_content_correct(bytes)) {
+    if (!range.is_content_correct(bytes) || !has_record_of_range(copy_offset, copy, range)) {
       attempt.ranges.push_back(range);
       continue;
     }

@@ -31,7 +31,8 @@ class JournalRepairer {
   void abandon_unreachable_copies() { abandoned_end_offset_ = ring_.get_head().offset; }
 
  private:
-  // One attempt to repair nearby ranges, with one read from each copy.
+  // One attempt to repair nearby ranges, with one read from each copy that also covers the
+  // adjacent headers.
   struct Attempt {
     uint64_t offset;
     uint64_t end_offset;
@@ -42,10 +43,13 @@ class JournalRepairer {
 
   void scrub_next_records();
   Task<> run_repairs();
+  [[nodiscard]] Attempt make_attempt(const std::vector<ChecksummedRange>& ranges) const;
   Task<> run_attempt(Attempt& attempt);
   Task<> repair_from_partner(Attempt& attempt);
   Task<> repair_from_log_disk(Attempt& attempt, size_t shelf_index);
   void finish_read(Attempt& attempt, bool has_succeeded);
+  [[nodiscard]] bool has_record_of_range(uint64_t copy_offset, ByteSpan copy,
+                                         const ChecksummedRange& range) const;
   void restore_ranges(Attempt& attempt, uint64_t copy_offset, ByteSpan copy,
                       std::string_view source_name);
   void handle_failed_repair(const ChecksummedRange& range, bool was_committed,

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Damaged journal bytes are repaired from the partner or the disk log, and never read wrongly.
 
 The pool is unencrypted, and each of the host's sectors ends with its own CRC-32C, so all have one

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """With journal.sync, either controller can take the pool with any journal.
 
 Both controllers crash with a backlog in their journals, and each journal loses every other record
