@@ -122,7 +122,7 @@ def start_pair(binary: Path, disk_directory: Path, journal_directory: Optional[P
                 (cluster.directory / controller / "journal").symlink_to(journal)
         base_port = cleanup.enter_context(reserve_ports())
         with cluster:
-            cluster.run_dev("up", "--base-port", base_port, *up_options)
+            cluster.run_dev("up", "--base-port", base_port, "--set=journal.sync=false", *up_options)
             yield cluster
 
 

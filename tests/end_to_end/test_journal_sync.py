@@ -9,7 +9,17 @@ def read_journal_sync(path):
     return tomllib.loads(path.read_text())["journal"]["sync"]
 
 
-def test_dev_up_turns_sync_off_and_says_so(cluster):
+def test_dev_up_survives_the_loss_of_both_journals(unstarted_cluster, start_workload):
+    cluster = unstarted_cluster
+    cluster.run_dev("up", "--base-port", cluster.base_port, "--pool-size", "512M",
+                    "--journal-size", "32M")
+    workload = start_workload()
+    lose_journals(cluster)
+    cluster.run_dev("up")
+    workload.verify_contents()
+
+
+def test_dev_up_says_if_sync_is_off(cluster):
     assert read_journal_sync(cluster.config_path) is False
     assert "journal.sync is false" in cluster.run_dev("up").stdout
 
@@ -25,7 +35,7 @@ def test_cluster_file_without_the_setting_has_sync(cluster, workload):
     workload.verify_contents()
 
 
-def test_setting_overrides_the_default_of_dev_up(unstarted_cluster, start_workload):
+def test_disabling_sync_after_the_loss_does_not_roll_back(unstarted_cluster, start_workload):
     cluster = unstarted_cluster.start(settings={"journal.sync": "true"})
     assert read_journal_sync(cluster.config_path) is True
     workload = start_workload()

@@ -86,8 +86,9 @@ class Cluster:
         journal_size: str = "32M",
         settings: Optional[Mapping[str, object]] = None,
     ) -> "Cluster":
-        """Run `dev up` with sizes that suit a test."""
-        options = ["--pool-size", pool_size, "--journal-size", journal_size, *arguments]
+        """Run `dev up` with sizes that suit a test, and by default without journal.sync."""
+        options: list[object] = [] if self.config_path.exists() else ["--set", "journal.sync=false"]
+        options += ["--pool-size", pool_size, "--journal-size", journal_size, *arguments]
         if self.base_port is not None:
             options += ["--base-port", self.base_port]
         default_settings: JsonObject = {"threads.mode": THREAD_MODE} if THREAD_MODE else {}

@@ -129,8 +129,6 @@ Status LocalCluster::set_write_limit(const std::vector<std::string>& shelf_names
 }
 
 Status LocalCluster::create_cluster(GeneratorOptions options) const {
-  // On one machine, the mapped journal files stand in for non-volatile memory.
-  options.assignments.insert(options.assignments.begin(), "journal.sync=false");
   options.assignments.insert(options.assignments.begin(), "shelf.preallocate=false");
   const Result<ClusterConfig> config = generate_cluster_config(directory_, options);
   if (!config) return forward_error(config);

@@ -272,7 +272,7 @@ class Cluster:
         self.attachments = []
         self.file_system = None
         self.options = ["--pool-size", pool_size, "--journal-size", journal_size]
-        for key, value in (settings or {}).items():
+        for key, value in {"journal.sync": "false", **(settings or {})}.items():
             self.options += ["--set", f"{key}={value}"]
 
     def __enter__(self):
