@@ -35,8 +35,7 @@ run_stage() {
     system)
       build_release_tree
       build_tree build package
-      scripts/build_release.sh 0.1.0
-      scripts/build_release.sh f8caeae
+      for release in 0.1.0 f8caeae b565d36; do scripts/build_release.sh "$release"; done
       if command -v micromamba >/dev/null; then scripts/build_portable.sh; fi
       run_pytest
       ;;

@@ -3,7 +3,7 @@
 import pytest
 
 from harness.gateway import Gateway
-from harness.releases import ONLY_FIRST_RELEASE, ONLY_PREVIOUS_RELEASE
+from harness.releases import BELOW_THIRD_RELEASE, ONLY_FIRST_RELEASE, ONLY_PREVIOUS_RELEASE
 from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
 
@@ -76,6 +76,7 @@ def upgrade_with_unrecorded_group(released, cluster, *names):
     wait_until(lambda: not cluster.run("move", "list", expected_status=None).returncode)
 
 
+@BELOW_THIRD_RELEASE
 def test_unrecorded_groups_warn_and_drain_together(unstarted_cluster, released):
     cluster = unstarted_cluster
     upgrade_with_unrecorded_group(released, cluster, "data", "log", "index")

@@ -8,7 +8,8 @@ from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.journal_loss import stop_controllers
 from harness.redundancy import wait_for_redundancy
-from harness.releases import FIRST_RELEASE, ONLY_FIRST_RELEASE, ONLY_PREVIOUS_RELEASE
+from harness.releases import (BELOW_THIRD_RELEASE, FIRST_RELEASE, ONLY_FIRST_RELEASE,
+                              ONLY_PREVIOUS_RELEASE)
 from harness.waiting import wait_until
 
 OPTION_COMMANDS = ("volume create new --size 8M --reserve", "volume reserve db",
@@ -30,6 +31,7 @@ def list_effects(cluster):
     return ["new" in volumes, volumes["db"]["reserved"], bool(volumes["db"]["hosts"])]
 
 
+@BELOW_THIRD_RELEASE
 @pytest.mark.parametrize("upgraded_nodes", [["manager"], PAIR_NODES],
                          ids=["old-pair", "old-manager"])
 def test_overlap_of_credentials_is_refused(unstarted_cluster, released, upgraded_nodes):
@@ -143,6 +145,7 @@ def test_old_manager_is_not_asked_to_accept_data_loss(unstarted_cluster, unstart
     assert "upgrade the managers" in refusal.stderr
 
 
+@BELOW_THIRD_RELEASE
 def test_nvme_list_does_not_deny_the_target_of_an_old_controller(unstarted_cluster, released):
     lines = released.config_path.read_text().splitlines(keepends=True)
     released.config_path.write_text("".join(line for line in lines if "nvme_address" not in line))

@@ -13,7 +13,7 @@ from harness.controller_proxy import ControllerProxy
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.machines import make_machine
-from harness.releases import ONLY_FIRST_RELEASE, ONLY_PREVIOUS_RELEASE
+from harness.releases import AFTER_FIRST_RELEASE, ONLY_FIRST_RELEASE
 from harness.waiting import wait_until
 
 SECTOR_SIZE = 512
@@ -108,7 +108,7 @@ def test_released_program_is_compared_with_a_gateway_from_before_the_upgrade(
         wait_until(lambda: subprocess.run(released.make_command(*bench)).returncode == 0)
 
 
-@ONLY_PREVIOUS_RELEASE
+@AFTER_FIRST_RELEASE
 @pytest.mark.parametrize("kind", ["registered", "cluster-file"])
 def test_stored_claims_and_fences_keep_their_meaning(unstarted_cluster, released, tmp_path, kind):
     def upgrade_machine(machine):

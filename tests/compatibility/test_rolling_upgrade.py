@@ -1,4 +1,4 @@
-"""A pair upgrades from the previous release under verified load, one node at a time."""
+"""A pair upgrades from an earlier release under verified load, one node at a time."""
 
 import dataclasses
 import os
@@ -11,12 +11,12 @@ from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.redundancy import wait_for_redundancy
-from harness.releases import ONLY_PREVIOUS_RELEASE
+from harness.releases import AFTER_FIRST_RELEASE
 from harness.waiting import wait_until
 
-pytestmark = ONLY_PREVIOUS_RELEASE
+pytestmark = AFTER_FIRST_RELEASE
 
-# `dev up` turns journal.sync off, but a deployed cluster has it.
+# The harness turns journal.sync off, but a deployed cluster has it.
 DEPLOYED_SETTINGS = {"journal.sync": True, "giveback.automatic": False}
 TLS_SETTINGS = DEPLOYED_SETTINGS | {"tls.mode": "always"}
 
@@ -71,6 +71,27 @@ def test_rolling_restart_upgrades_a_loaded_pair(unstarted_cluster, unstarted_rel
     assert all(pool["current_owner"] == pool["home_owner"] for pool in cluster.get_pools())
     writers.append(start_writer(cluster, cluster.create_volume("new")))
     fail_over_and_verify(cluster, writers)
+
+
+def test_rolling_restart_reports_controllers_that_keep_the_old_program(unstarted_cluster,
+                                                                       unstarted_released):
+    cluster = dataclasses.replace(unstarted_cluster,
+                                  binary=unstarted_cluster.directory / "bin" / "pairstore")
+    install_program(unstarted_released.binary, cluster.binary)
+    cluster.start(settings=DEPLOYED_SETTINGS)
+    cluster.binary.rename(cluster.binary.with_suffix(".old"))
+    install_program(unstarted_cluster.binary, cluster.binary)
+    assert "still runs on pair0-a, pair0-b" in cluster.run("rolling-restart",
+                                                           expected_status=1).stderr
+
+    for controller in CONTROLLERS:
+        cluster.run("takeover", controller)
+        cluster.run_dev("kill", controller)
+        cluster.run_dev("start", controller)
+        wait_for_redundancy(cluster)
+        cluster.run("giveback", controller)
+    wait_for_redundancy(cluster)
+    cluster.run("rolling-restart")
 
 
 def test_half_upgraded_pair_survives_the_crash_of_either_controller(

@@ -13,7 +13,8 @@ import pytest
 VOLUME_SIZE = 2**20
 SNAPSHOT_WRITES = {0: b"A" * 65536, 524288: b"B" * 4096}
 JOURNAL_WRITES = {512: b"C" * 512, 61440: b"D" * 8192}
-ARCHIVES = ["format-1.tar.xz", "format-2.tar.xz"]  # Of the releases 0.1.0 and f8caeae.
+# Of the releases 0.1.0, f8caeae and b565d36.
+ARCHIVES = ["format-1.tar.xz", "format-2.tar.xz", "format-3.tar.xz"]
 
 
 def apply_writes(*write_sets):

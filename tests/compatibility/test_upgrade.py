@@ -11,8 +11,8 @@ from harness.cluster import COMMAND_TIMEOUT_SECONDS, CONTROLLERS, PAIR_NODES, SH
 from harness.gateway import Gateway
 from harness.hosts import register_host
 from harness.journal_loss import delete_journals
-from harness.releases import (FIRST_RELEASE, ONLY_FIRST_RELEASE, ONLY_PREVIOUS_RELEASE,
-                              PREVIOUS_RELEASE, RELEASES, make_release_view)
+from harness.releases import (AFTER_FIRST_RELEASE, FIRST_RELEASE, ONLY_FIRST_RELEASE,
+                              PREVIOUS_RELEASE, RELEASES, THIRD_RELEASE, make_release_view)
 
 MAX_PAUSE_SECONDS = 15
 ARCHIVE_CONTENTS = random.Random(1).randbytes(4 * 2**20)
@@ -95,7 +95,8 @@ def test_rolling_restart_refuses_a_released_pair(unstarted_cluster, released):
 
 # Release 0.1.0 does not know the keys of a new cluster file.
 @pytest.mark.parametrize("release, kind", [*((release, "registered") for release in RELEASES),
-                                           (PREVIOUS_RELEASE, "cluster-file")])
+                                           (PREVIOUS_RELEASE, "cluster-file"),
+                                           (THIRD_RELEASE, "cluster-file")])
 def test_released_hosts_use_a_new_cluster(cluster, release, release_directory, start_writer, kind):
     volumes = [cluster.create_volume(name) for name in ("records", "log")]
     host = make_release_view(
@@ -158,7 +159,7 @@ def test_upgraded_pair_survives_the_loss_of_both_journals(unstarted_cluster, uns
         writer.verify_contents()
 
 
-@ONLY_PREVIOUS_RELEASE
+@AFTER_FIRST_RELEASE
 @pytest.mark.parametrize("is_crash", [False, True], ids=["clean-stop", "dirty-journals"])
 def test_claims_and_fences_still_exclude_writers(unstarted_cluster, released, is_crash):
     cluster = unstarted_cluster

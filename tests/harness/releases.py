@@ -11,9 +11,12 @@ from harness.cluster import REPOSITORY_ROOT, Cluster
 
 FIRST_RELEASE = "0.1.0"
 PREVIOUS_RELEASE = "f8caeae"
-RELEASES = (FIRST_RELEASE, PREVIOUS_RELEASE)
+THIRD_RELEASE = "b565d36"
+RELEASES = (FIRST_RELEASE, PREVIOUS_RELEASE, THIRD_RELEASE)
 ONLY_FIRST_RELEASE = pytest.mark.parametrize("release", [FIRST_RELEASE])
 ONLY_PREVIOUS_RELEASE = pytest.mark.parametrize("release", [PREVIOUS_RELEASE])
+BELOW_THIRD_RELEASE = pytest.mark.parametrize("release", [FIRST_RELEASE, PREVIOUS_RELEASE])
+AFTER_FIRST_RELEASE = pytest.mark.parametrize("release", [PREVIOUS_RELEASE, THIRD_RELEASE])
 
 
 @functools.cache
