@@ -2,7 +2,9 @@
 
 #include "config/controller_values.h"
 #include "ha/ownership_record.h"
+#include "pool/encryption/pool_key.h"
 #include "pool/loss_list.h"
+#include "protocol/feature_level.h"
 
 namespace pairstore {
 namespace {
@@ -25,9 +27,11 @@ Status execute_disk_request(const Coordinator& coordinator, const proto::AdminRe
                                       request.accept_replacement().accepts_data_loss());
 }
 
-proto::ControllerConfiguration describe_configuration(const PoolLocator& pool,
-                                                      size_t controller_index) {
+proto::ControllerConfiguration describe_configuration(const PoolNodeOptions& options) {
+  const PoolLocator& pool = options.pool;
   proto::ControllerConfiguration configuration;
+  configuration.set_feature_level(kSupportedFeatureLevel);
+  configuration.set_key_fingerprint(compute_key_fingerprint(options.master_key));
   configuration.set_capacity_bytes(pool.get_pool().capacity_bytes);
   configuration.set_data_disks_per_shelf(pool.get_pool().data_disks_per_shelf);
   configuration.set_data_disk_size_bytes(pool.get_pool().data_disk_size_bytes);
@@ -39,7 +43,7 @@ proto::ControllerConfiguration describe_configuration(const PoolLocator& pool,
     if (value == defaults[index].toml_value && value != "\"auto\"") continue;
     configuration.add_setting_assignments(settings[index].key + "=" + value);
   }
-  for (const auto& [key, value] : format_controller_values(pool, controller_index)) {
+  for (const auto& [key, value] : format_controller_values(pool, options.controller_index)) {
     (*configuration.mutable_controller_values())[key] = value;
   }
   return configuration;
@@ -57,7 +61,7 @@ AdminService::AdminService(const Dependencies& dependencies)
       activity_(dependencies.activity),
       events_(dependencies.events),
       options_(dependencies.options),
-      configuration_(describe_configuration(options_.pool, options_.controller_index)) {}
+      configuration_(describe_configuration(options_)) {}
 
 void AdminService::add_connection(std::unique_ptr<Connection> connection) {
   connections_.push_front({.connection = std::move(connection)});
@@ -173,6 +177,9 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
     case proto::AdminRequest::kDropMirror:
       coordinator_.drop_mirror();
       break;
+    case proto::AdminRequest::kDisableAutomaticGiveback:
+      status = co_await coordinator_.disable_automatic_giveback();
+      break;
     case proto::AdminRequest::kTestAlert:
       status = co_await coordinator_.test_alert();
       break;
@@ -188,7 +195,7 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
         co_return make_error(ErrorCode::kFailedPrecondition, "the controller still serves {}",
                              options_.pool.get_pool().name);
       }
-      status = options_.request_restart();
+      status = co_await options_.request_restart();
       break;
     case proto::AdminRequest::OPERATION_NOT_SET:
       status = make_error(ErrorCode::kInvalidArgument, "this release does not know the request");

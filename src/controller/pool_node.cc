@@ -212,6 +212,7 @@ Result<std::unique_ptr<PoolNode>> start_pool_node(Runtime& runtime, Network& lin
   if (!journal) return forward_error(journal);
   auto node = std::make_unique<ControllerPoolNode>(std::move(*journal));
   if (const Status status = node->start(runtime, link_network, options); !status) {
+    std::ignore = node->shut_down();  // Otherwise the next reboot would invalidate the journal.
     return forward_error(status);
   }
   return node;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/task.h"
 #include "config/cluster_config.h"
 #include "frontend/memory_budget.h"
 #include "frontend/target_directory.h"
@@ -42,8 +43,8 @@ struct PoolNodeOptions {
   // See ServerCertificate::get_expiry_time().
   std::function<int64_t()> get_certificate_expiry_time = [] { return 0; };
   std::shared_ptr<EventLog> events = std::make_shared<EventLog>(Duration::zero);
-  // Makes the whole process restart shortly after the call.
-  std::function<Status()> request_restart = [] { return Status(); };
+  // Makes the whole process restart shortly after it has succeeded.
+  std::function<Task<Status>()> request_restart = []() -> Task<Status> { co_return Status(); };
   // Shared by the pools of one controller.
   std::shared_ptr<TargetDirectory> targets = std::make_shared<TargetDirectory>();
 };

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <future>
+#include <latch>
 #include <thread>
 
 #include "telemetry/audit/audit_writer.h"
@@ -80,12 +81,14 @@ Status DaemonProcess::announce_startup() {
 
 Status DaemonProcess::run_until_stopped(const Hooks& hooks) {
   const FaultMarkers initial_markers = load_markers(hooks.marker_directory);
+  std::latch running_loops(std::ssize(runtimes_));
   std::vector<std::future<Status>> loop_results(runtimes_.size());
   for (size_t index = 0; index < runtimes_.size(); ++index) {
     loop_results[index] = std::async(std::launch::async, [&, index] {
       pthread_setname_np(pthread_self(), fmt::format("loop{}", index).c_str());
       hooks.apply_markers(index, initial_markers);
       get_runtime(index).run();
+      running_loops.count_down();
       return hooks.shut_down(index);
     });
   }
@@ -100,6 +103,7 @@ Status DaemonProcess::run_until_stopped(const Hooks& hooks) {
 
   logger_.log_info("stopping");
   for (const auto& runtime : runtimes_) runtime->stop();
+  running_loops.wait();
   hooks.on_stop();
   Status first_error;
   for (auto& loop_result : loop_results) {

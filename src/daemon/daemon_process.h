@@ -39,7 +39,7 @@ class DaemonProcess {
     std::string marker_directory;  // Empty if the node has no fault markers.
     // Runs on each loop's thread, before the loop starts and after each SIGUSR1.
     std::function<void(size_t, const FaultMarkers&)> apply_markers = [](size_t, const auto&) {};
-    // Runs on the main thread once all loops have been told to stop.
+    // Runs on the main thread once no loop runs a handler any more, possibly during shut_down.
     std::function<void()> on_stop = [] {};
     // Runs on each loop's thread after the loop has stopped.
     std::function<Status(size_t)> shut_down = [](size_t) { return Status(); };

@@ -42,6 +42,7 @@ class Coordinator {
   Task<Result<TakeoverResult>> take_over(const proto::AdminRequest::TakeOver& options);
   Task<Status> create_pool(const proto::AdminRequest::CreatePool& options);
   void drop_mirror();
+  Task<Status> disable_automatic_giveback();
   Task<Status> test_alert();
   // The result is valid until control returns to the event loop.
   [[nodiscard]] Result<DiskManager*> get_disk_manager() const;

@@ -225,6 +225,21 @@ void Coordinator::drop_mirror() {
   ownership_->drop_mirror("an operator is taking it over");
 }
 
+Task<Status> Coordinator::disable_automatic_giveback() {
+  if (!is_serving()) {
+    co_return make_error(ErrorCode::kNotOwner, "{} does not serve the pool", node_.get_name());
+  }
+  Mailbox& mailbox = ownership_->get_mailbox();
+  const Epoch epoch = ownership_->get_epoch();
+  mailbox.update_record([](proto::MailboxRecord& record) { record.set_is_giveback_manual(true); });
+  const uint64_t version = mailbox.get_record().version();
+  while (is_serving() && ownership_->get_epoch() == epoch) {
+    if (mailbox.is_durable(version)) co_return Status();
+    co_await condition_.wait(node_.get_settings().detection.heartbeat_interval);
+  }
+  co_return make_error(ErrorCode::kNotOwner, "{} has stopped serving the pool", node_.get_name());
+}
+
 Task<Status> Coordinator::test_alert() {
   const uint64_t previous_count = partner_.get_test_alert_count();
   partner_.request_test_alert();

@@ -1,5 +1,7 @@
 #include "journal/journal_region.h"
 
+#include <fstream>
+
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
 
@@ -9,55 +11,94 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kPrefaultStep = 4 * kMiB;
 
-}  // namespace
+std::string get_journal_path(const PoolLocator& pool, size_t controller_index) {
+  return pool.get_pair().controllers[controller_index].directory + "/journal";
+}
 
-Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& pool,
-                                          size_t controller_index) {
-  const std::string path = pool.get_pair().controllers[controller_index].directory + "/journal";
+uint32_t compute_name_crc(const std::string& name) { return compute_crc32c(view_as_bytes(name)); }
+
+// Fails unless the header at the start of the file and that of the pool's region, which may both
+// be absent, agree with the cluster file.
+Status check_region_headers(ByteSpan first_block, ByteSpan region_block, const PoolLocator& pool,
+                            size_t controller_index) {
+  const std::string path = get_journal_path(pool, controller_index);
   const uint64_t region_size = pool.get_pair().get_journal_region_size();
-  const uint32_t pool_name_crc = compute_crc32c(view_as_bytes(pool.get_pool().name));
   const std::string& controller_name = pool.get_pair().controllers[controller_index].name;
-  const uint32_t controller_name_crc = compute_crc32c(view_as_bytes(controller_name));
-  auto mapping = runtime.map_file(path, pool.pool_index * region_size, region_size);
-  if (!mapping) return forward_error(mapping);
-  JournalRegion region(std::move(*mapping));
-  RegionHeader& header = region.header_;
-  header = load_region_header(region.mapping_->get_bytes()).value_or(RegionHeader());
-
   // A changed region size moves every later region into the middle of another pool's ring, so the
   // first region's header decides for all of them.
-  auto first_block = runtime.map_file(path, 0, kBlockSize);
-  if (!first_block) return forward_error(first_block);
-  const auto first_header = load_region_header((*first_block)->get_bytes());
+  const auto first_header = load_region_header(first_block);
   if (first_header && first_header->region_size != 0 && first_header->region_size != region_size) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} has regions of {} bytes, but the cluster file gives {}; restore the "
                       "pair's journal size and number of pools",
                       path, first_header->region_size, region_size);
   }
-
-  if (header.magic != kRegionMagic) {
-    header = {.magic = kRegionMagic,
-              .format_version = kFormatVersion,
-              .pool_name_crc = pool_name_crc,
-              .region_size = region_size,
-              .journal_id = generate_journal_id(runtime),
-              .controller_name_crc = controller_name_crc};
-  } else if (header.format_version != kFormatVersion) {
+  const RegionHeader header = load_region_header(region_block).value_or(RegionHeader());
+  if (header.magic != kRegionMagic) return {};
+  if (header.format_version != kFormatVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} has format version {}, but this release reads version {}; run the "
                       "release that wrote it",
                       path, header.format_version, kFormatVersion);
-  } else if (header.pool_name_crc != pool_name_crc) {
+  }
+  if (header.pool_name_crc != compute_name_crc(pool.get_pool().name)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "region {} of {} belongs to another pool than {}; check the directory and "
                       "the order of pools in the cluster file",
                       pool.pool_index, path, pool.get_pool().name);
-  } else if (header.controller_name_crc != 0 && header.controller_name_crc != controller_name_crc) {
+  }
+  if (header.controller_name_crc != 0 &&
+      header.controller_name_crc != compute_name_crc(controller_name)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} is the journal of another controller than {}; check the directory in the "
                       "cluster file, or move the file away to start with an empty journal",
                       path, controller_name);
+  }
+  return {};
+}
+
+// Returns zeros for the bytes that the file lacks.
+Bytes read_header_block(const std::string& path, uint64_t offset) {
+  Bytes block(kBlockSize);
+  std::ifstream(path, std::ios::binary)
+      .seekg(static_cast<std::streamoff>(offset))
+      .read(reinterpret_cast<char*>(block.data()), kBlockSize);
+  return block;
+}
+
+}  // namespace
+
+Status JournalRegion::check_stored_headers(const PoolLocator& pool, size_t controller_index) {
+  const std::string path = get_journal_path(pool, controller_index);
+  const uint64_t region_offset = pool.pool_index * pool.get_pair().get_journal_region_size();
+  return check_region_headers(read_header_block(path, 0), read_header_block(path, region_offset),
+                              pool, controller_index);
+}
+
+Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& pool,
+                                          size_t controller_index) {
+  const std::string path = get_journal_path(pool, controller_index);
+  const uint64_t region_size = pool.get_pair().get_journal_region_size();
+  const uint32_t controller_name_crc =
+      compute_name_crc(pool.get_pair().controllers[controller_index].name);
+  auto mapping = runtime.map_file(path, pool.pool_index * region_size, region_size);
+  if (!mapping) return forward_error(mapping);
+  auto first_block = runtime.map_file(path, 0, kBlockSize);
+  if (!first_block) return forward_error(first_block);
+  const Status checked = check_region_headers((*first_block)->get_bytes(), (*mapping)->get_bytes(),
+                                              pool, controller_index);
+  if (!checked) return forward_error(checked);
+  JournalRegion region(std::move(*mapping));
+  RegionHeader& header = region.header_;
+  header = load_region_header(region.mapping_->get_bytes()).value_or(RegionHeader());
+
+  if (header.magic != kRegionMagic) {
+    header = {.magic = kRegionMagic,
+              .format_version = kFormatVersion,
+              .pool_name_crc = compute_name_crc(pool.get_pool().name),
+              .region_size = region_size,
+              .journal_id = generate_journal_id(runtime),
+              .controller_name_crc = controller_name_crc};
   } else if (header.boot_id != runtime.get_boot_id() && header.is_closed == 0) {
     record_probe("journal.distrusted_after_reboot");
     region.revoke_journal_id(runtime);

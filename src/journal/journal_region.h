@@ -13,6 +13,9 @@ class JournalRegion {
   // was last open and it was not closed.
   static Result<JournalRegion> open(Runtime& runtime, const PoolLocator& pool,
                                     size_t controller_index);
+  // Fails if open() would refuse the file. Changes nothing, so another process may have it open.
+  // Blocks, and bypasses the Runtime.
+  static Status check_stored_headers(const PoolLocator& pool, size_t controller_index);
 
   // Syncs the region, after which its ID survives a reboot. The ring must not change afterwards.
   Status close();

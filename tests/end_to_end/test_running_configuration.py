@@ -72,3 +72,14 @@ def test_host_name_in_a_portal_address_is_not_a_configuration_mismatch(cluster):
     mismatch = cluster.get_pools()[0]["configuration_mismatch"]
     for key in ("nvme_address", "iscsi_address"):
         assert f"runs with {key} = localhost" in mismatch
+
+
+def test_rolling_restart_refuses_a_capacity_below_the_used_space(unstarted_cluster, start_gateway):
+    cluster = unstarted_cluster.start(pool_size="32M")
+    handle = start_gateway(cluster.create_volume("records", "32M")).connect("records")
+    handle.pwrite(b"x" * 20 * MIB, 0)
+    cluster.wait_for_pools("pair0-a", used_bytes=20 * MIB, takeover_possible=True)
+    text = cluster.config_path.read_text()
+    cluster.config_path.write_text(text.replace('capacity = "32M"', 'capacity = "16M"'))
+    assert "capacity 16M is below" in cluster.run("rolling-restart", expected_status=1).stderr
+    handle.pwrite(b"y" * MIB, 20 * MIB)

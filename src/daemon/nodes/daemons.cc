@@ -12,13 +12,13 @@
 #include "config/topology.h"
 #include "controller/pool_node.h"
 #include "daemon/daemon_process.h"
+#include "daemon/nodes/controller_restart.h"
 #include "daemon/nodes/cuttable_network.h"
 #include "daemon/nodes/process_monitor.h"
 #include "daemon/nodes/status_page.h"
 #include "daemon/portal/portal_takeover.h"
 #include "runtime/linux/core_count.h"
 #include "runtime/linux/socket.h"
-#include "runtime/process/process_handle.h"
 #include "runtime/tls/server_certificate.h"
 #include "shelf/server/shelf_server.h"
 #include "telemetry/events/event_file.h"
@@ -95,19 +95,6 @@ Status lock_controller_files(DaemonProcess& process, const std::string& director
   return process.hold_lock(lock_file(directory + "/journal"));
 }
 
-// Checks first that the process could start again. Each loop flushes its output before it stops.
-Status request_restart(const ClusterConfig& cluster, std::atomic<bool>& is_restart_requested) {
-  const Result<ProcessCommand> command = read_process_command(getpid());
-  if (!command) return forward_error(command);
-  if (access(command->executable.c_str(), X_OK) != 0) {
-    return make_errno_error("execute", command->executable);
-  }
-  if (const auto config = load_cluster_config(cluster.path); !config) return forward_error(config);
-  is_restart_requested = true;
-  kill(getpid(), SIGTERM);
-  return {};
-}
-
 // An NVMe discovery entry must hold an IP address, and not every iSCSI initiator resolves names.
 ClusterConfig resolve_target_addresses(ClusterConfig cluster, const NodeLocation& node) {
   for (ControllerConfig& controller : cluster.pairs[node.pair_index].controllers) {
@@ -125,10 +112,12 @@ ClusterConfig resolve_target_addresses(ClusterConfig cluster, const NodeLocation
   return cluster;
 }
 
-Status serve_pools(ClusterConfig cluster, const DaemonOptions& options,
-                   std::atomic<bool>& is_restart_requested) {
+Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessRestart& restart) {
   const auto node = locate_node(cluster, &PairConfig::controllers, options.node_name);
   if (!node) return forward_error(node);
+  if (options.is_startup_check) {
+    return check_controller_startup(cluster, node->pair_index, node->node_index);
+  }
   const Result<std::string> master_key = load_master_key(cluster);
   if (!master_key) return forward_error(master_key);
   DaemonProcess process(options);
@@ -162,7 +151,7 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options,
          .get_unix_time = get_unix_time,
          .get_certificate_expiry_time = [&certificate] { return certificate.get_expiry_time(); },
          .events = loops[index].events,
-         .request_restart = [&] { return request_restart(cluster, is_restart_requested); },
+         .request_restart = [&] { return restart.request_restart(runtime, cluster, *master_key); },
          .targets = targets});
   });
   if (!started) return started;
@@ -195,11 +184,9 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options,
 }  // namespace
 
 Status run_controller(const ClusterConfig& cluster, const DaemonOptions& options) {
-  std::atomic<bool> is_restart_requested = false;
-  Status status = serve_pools(cluster, options, is_restart_requested);
-  if (!status || !is_restart_requested) return status;
-  Result<ProcessCommand> command = read_process_command(getpid());
-  return command ? replace_process(std::move(*command)) : forward_error(command);
+  ProcessRestart restart;
+  const Status status = serve_pools(cluster, options, restart);
+  return status ? restart.execute_if_requested() : status;
 }
 
 Status run_shelf(const ClusterConfig& cluster, const DaemonOptions& options) {

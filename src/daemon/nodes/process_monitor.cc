@@ -53,10 +53,13 @@ void ProcessMonitor::monitor_directory(const std::stop_token& stop_token) {
 void ProcessMonitor::monitor_incarnation(const std::shared_ptr<StatusPage>& page,
                                          const std::stop_token& stop_token) {
   publish_state(page, /*is_alive=*/true);
+  // An upgrade can rename the running file, and puts the new program at this path.
+  const std::string program_path =
+      read_process_command(page->get_process_id()).value_or(ProcessCommand()).executable;
   while (!page->wait_for_exit(kRequestPollInterval)) {
     if (stop_token.stop_requested()) return;
     if (incarnation_to_reset_.exchange(0) != page->get_incarnation()) continue;
-    if (const Status restarted = restart_process(page, stop_token); !restarted) {
+    if (const Status restarted = restart_process(page, program_path, stop_token); !restarted) {
       logger_.log_error("reset failed: {}; restart the controller manually",
                         restarted.error().message);
     }
@@ -65,6 +68,7 @@ void ProcessMonitor::monitor_incarnation(const std::shared_ptr<StatusPage>& page
 }
 
 Status ProcessMonitor::restart_process(const std::shared_ptr<StatusPage>& page,
+                                       const std::string& program_path,
                                        const std::stop_token& stop_token) {
   const auto process = ProcessHandle::open(page->get_process_id());
   auto command = read_process_command(page->get_process_id());
@@ -79,6 +83,7 @@ Status ProcessMonitor::restart_process(const std::shared_ptr<StatusPage>& page,
   }
 
   if (is_supervised_) return {};
+  command->executable = program_path;
   const auto successor = ProcessHandle::spawn_detached(std::move(*command));
   if (!successor) return forward_error(successor);
   // Ignores stop_token, so that the successor's pid file exists by the time the watchdog exits.

@@ -29,7 +29,7 @@ class ProcessMonitor final : public ControllerMonitor {
   void monitor_directory(const std::stop_token& stop_token);
   void monitor_incarnation(const std::shared_ptr<StatusPage>& page,
                            const std::stop_token& stop_token);
-  Status restart_process(const std::shared_ptr<StatusPage>& page,
+  Status restart_process(const std::shared_ptr<StatusPage>& page, const std::string& program_path,
                          const std::stop_token& stop_token);
   void publish_state(const std::shared_ptr<StatusPage>& page, bool is_alive);
 

@@ -39,6 +39,7 @@ class Mailbox {
   void replace_record(proto::MailboxRecord record);
   // Waits until the record, as of this call, or a later one has a majority.
   Task<> wait_until_durable();
+  [[nodiscard]] bool is_durable(uint64_t version) const { return writes_.confirmed >= version; }
   // Resumes once two shelves have answered a request that was sent after this call.
   Task<> wait_until_majority_answers();
 

@@ -4,6 +4,7 @@
 
 #include "manager/admin/admin_client.h"
 #include "manager/admin/host_path_report.h"
+#include "protocol/feature_level.h"
 #include "protocol/handover_rules.h"
 #include "protocol/host_paths.h"
 #include "runtime/condition.h"
@@ -79,6 +80,11 @@ class PoolMover {
       if (!view.get_offline_reason().empty()) offline_pool_names_.insert(name);
       if (is_destination_running(view)) last_contact_time = runtime_.get_time();
       if (is_move_finished(view, !loss_report.empty())) {
+        if (!view.get_offline_reason().empty() && !is_recovery() &&
+            runtime_.get_time() < std::min(deadline, last_progress_time + obstacle_timeout)) {
+          co_await sleep_for(runtime_, kRetryInterval);
+          continue;
+        }
         co_return co_await finish_move(view, is_takeover, loss_report);
       }
       if (is_takeover && !is_recovery() && is_blocked_on_destination(view)) {
@@ -151,7 +157,7 @@ class PoolMover {
                                         std::string loss_report) {
     const std::string& name = view.pool.get_pool().name;
     const size_t source_index = 1 - destination_index_;
-    if (is_recovery() && !view.get_offline_reason().empty()) {
+    if (!view.get_offline_reason().empty()) {
       co_return make_error(ErrorCode::kUnavailable, "{} is offline on {}: {}{}", name,
                            view.record.current_owner(), view.get_offline_reason(), loss_report);
     }
@@ -163,6 +169,16 @@ class PoolMover {
                                                      request, options_.timeout);
       if (!reply) {
         co_return make_error(reply.error().code, "{} may still wait for its mirror on {}: {}", name,
+                             view.get_controller_name(source_index), reply.error().message);
+      }
+    }
+    if (is_takeover && !is_recovery() && awaits_automatic_giveback(view)) {
+      proto::AdminRequest request;
+      request.mutable_disable_automatic_giveback();
+      const auto reply = co_await send_admin_request(runtime_, view.pool, destination_index_,
+                                                     request, options_.timeout);
+      if (!reply) {
+        co_return make_error(reply.error().code, "{} may still return to {} by itself: {}", name,
                              view.get_controller_name(source_index), reply.error().message);
       }
     }
@@ -214,6 +230,13 @@ class PoolMover {
     const Result<proto::PoolStatus>& reply = view.replies[destination_index_];
     return reply && reply->journal_damaged_range_count() > 0 && !reply->is_link_up() &&
            !view.replies[1 - destination_index_];
+  }
+
+  // True if the destination has the source's pool because of a failure, and not by a command.
+  bool awaits_automatic_giveback(const PoolView& view) const {
+    return view.get_server_index() == destination_index_ && !view.record.is_giveback_manual() &&
+           view.pool.get_pool().home_owner_index != destination_index_ &&
+           view.get_best_reply().configuration().feature_level() >= kFourthFeatureLevel;
   }
 
   bool is_owned_by_destination(const PoolView& view) const {

@@ -1,7 +1,11 @@
 #include "manager/admin/rolling_restart.h"
 
+#include <fmt/format.h>
+
+#include "config/units.h"
 #include "manager/admin/admin_client.h"
 #include "manager/admin/host_path_report.h"
+#include "manager/admin/running_configuration.h"
 #include "protocol/feature_level.h"
 #include "protocol/host_paths.h"
 #include "runtime/condition.h"
@@ -11,7 +15,7 @@ namespace {
 
 constexpr Duration kRestartPollInterval = std::chrono::milliseconds(100);
 
-using HostCheck = Status (*)(const PoolView& view, size_t restarting_index);
+using PoolCheck = Status (*)(const PoolView& view, size_t restarting_index);
 
 Status check_paths_to_partner(const PoolView& view, size_t restarting_index) {
   return check_paths_to_controller(view, 1 - restarting_index);
@@ -26,6 +30,28 @@ Status check_probes(const PoolView& view, size_t /*restarting_index*/) {
   return {};
 }
 
+// Refuses changes of the cluster file that would stop a controller or fail the writes of hosts.
+Status check_configuration_change(const PoolView& view, size_t restarting_index) {
+  const std::string journal_size = format_size(view.pool.get_pair().journal_size_bytes);
+  const std::string running_size =
+      find_running_value(view, restarting_index, "journal_size").value_or(journal_size);
+  if (running_size != journal_size) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "journal_size cannot change from {} to {}; restore it in the cluster file",
+                      running_size, journal_size);
+  }
+  const proto::PoolStatus& status = view.get_best_reply();
+  const uint64_t capacity = view.pool.get_pool().capacity_bytes;
+  const uint64_t required_bytes = status.used_bytes() + status.space().reserved_bytes();
+  if (capacity < std::min(required_bytes, status.configuration().capacity_bytes())) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "capacity {} is below the {} bytes that are used or reserved; raise it in "
+                      "the cluster file",
+                      format_size(capacity), required_bytes);
+  }
+  return {};
+}
+
 // Restarts one controller.
 class ControllerRestart {
  public:
@@ -36,6 +62,7 @@ class ControllerRestart {
     const PairConfig& pair = controller_.pair_pools.front().get_pair();
     const std::string& name = pair.controllers[controller_.controller_index].name;
     Status status = co_await wait_until_redundant(Duration::zero());
+    if (status) status = co_await check_pools(&check_configuration_change);
     if (status) status = co_await wait_for_host_paths();
     if (status) {
       options_.report_progress("restarting " + name);
@@ -55,6 +82,9 @@ class ControllerRestart {
                          "stopped at {}: {}; repair that, and continue with --from {}", name,
                          status.error().message, pair.name);
   }
+
+  // Requires that run_steps() has succeeded.
+  [[nodiscard]] bool is_earlier_release() const { return feature_level_ < kSupportedFeatureLevel; }
 
  private:
   static Status find_first_error(const MoveResults& results) {
@@ -91,7 +121,7 @@ class ControllerRestart {
   // and hold them until a timeout. Hosts that keep reconnecting must not prevent the restart.
   Task<> wait_for_probes() { std::ignore = co_await poll_hosts(&check_probes); }
 
-  Task<Status> poll_hosts(HostCheck check) {
+  Task<Status> poll_hosts(PoolCheck check) {
     if (options_.ignore_host_paths) co_return Status();
     const TimePoint deadline = runtime_.get_time() + std::min(kHostPathTimeout, options_.timeout);
     std::string reported_message;
@@ -105,7 +135,7 @@ class ControllerRestart {
     }
   }
 
-  Task<Status> check_pools(HostCheck check) {
+  Task<Status> check_pools(PoolCheck check) {
     for (const PoolLocator& pool : controller_.pair_pools) {
       const PoolView view = co_await fetch_pool_view(runtime_, pool, kDefaultStatusTimeout);
       const Status status = check(view, controller_.controller_index);
@@ -129,8 +159,11 @@ class ControllerRestart {
           view.replies[controller_.controller_index]->incarnation() == old_incarnation_) {
         problem = "still has the old controller process";
       }
-      if (problem.empty()) continue;
-      co_return make_error(ErrorCode::kFailedPrecondition, "{} {}", pool.get_pool().name, problem);
+      if (!problem.empty()) {
+        co_return make_error(ErrorCode::kFailedPrecondition, "{} {}", pool.get_pool().name,
+                             problem);
+      }
+      feature_level_ = view.replies[controller_.controller_index]->configuration().feature_level();
     }
     co_return Status();
   }
@@ -139,20 +172,32 @@ class ControllerRestart {
   ControllerLocator controller_;
   const MoveOptions& options_;
   std::optional<uint64_t> old_incarnation_;
+  FeatureLevel feature_level_ = 0;  // That the controller supports.
 };
 
 }  // namespace
 
 Task<Status> restart_pairs(Runtime& runtime, std::vector<std::vector<PoolLocator>> pairs,
                            MoveOptions options) {
+  std::vector<std::string> outdated_names;
   for (const std::vector<PoolLocator>& pools : pairs) {
     for (size_t index = 0; index < kControllerCount; ++index) {
       ControllerRestart restart(runtime, {pools, index}, options);
       const Status status = co_await restart.run_steps();
       if (!status) co_return status;
+      if (restart.is_earlier_release()) {
+        outdated_names.push_back(pools.front().get_pair().controllers[index].name);
+      }
     }
   }
-  co_return Status();
+  if (outdated_names.empty()) co_return Status();
+  // Those releases execute their old file again if it was renamed instead of replaced.
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "every controller has restarted, but an earlier release than this command's still runs on "
+      "{}; to upgrade each, install the program, run `pairstore takeover CONTROLLER`, restart its "
+      "service and run `pairstore giveback CONTROLLER`",
+      fmt::join(outdated_names, ", "));
 }
 
 }  // namespace pairstore

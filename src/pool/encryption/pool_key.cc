@@ -29,15 +29,23 @@ bool apply_key_wrap(std::string_view master_key, Direction direction, ByteSpan i
          std::cmp_equal(output_size, output.size());
 }
 
+std::string wrap_pool_key(const PoolKey& key, std::string_view master_key) {
+  std::string wrapped_key(kWrappedKeySize, '\0');
+  PAIRSTORE_CHECK(apply_key_wrap(master_key, Direction::kWrap, view_struct_bytes(key),
+                                 std::as_writable_bytes(std::span(wrapped_key))));
+  return wrapped_key;
+}
+
 }  // namespace
 
 std::string generate_wrapped_pool_key(Runtime& runtime, std::string_view master_key) {
   PoolKey key;
   std::ranges::generate(key, [&runtime] { return runtime.generate_random(); });
-  std::string wrapped_key(kWrappedKeySize, '\0');
-  PAIRSTORE_CHECK(apply_key_wrap(master_key, Direction::kWrap, view_struct_bytes(key),
-                                 std::as_writable_bytes(std::span(wrapped_key))));
-  return wrapped_key;
+  return wrap_pool_key(key, master_key);
+}
+
+std::string compute_key_fingerprint(std::string_view master_key) {
+  return wrap_pool_key({}, master_key);
 }
 
 Result<PoolKey> unwrap_pool_key(std::string_view wrapped_key, std::string_view master_key) {

@@ -13,6 +13,9 @@ using PoolKey = std::array<uint64_t, 8>;
 // the contents of the key file.
 std::string generate_wrapped_pool_key(Runtime& runtime, std::string_view master_key);
 
+// Returns a value that is equal for equal keys, and reveals no more than a wrapped key does.
+std::string compute_key_fingerprint(std::string_view master_key);
+
 // Fails with kPermissionDenied if wrapped_key was not made with master_key.
 Result<PoolKey> unwrap_pool_key(std::string_view wrapped_key, std::string_view master_key);
 

@@ -5,8 +5,11 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/auxv.h>
 #include <sys/syscall.h>  // glibc wraps the pidfd calls only since 2.36.
+#include <sys/wait.h>
 
+#include <bit>
 #include <csignal>
 #include <filesystem>
 #include <fstream>
@@ -53,6 +56,10 @@ Result<ProcessCommand> read_process_command(pid_t process_id) {
   }
   if (!std::filesystem::exists(command.working_directory, error)) command.working_directory = "/";
   return command;
+}
+
+std::string get_executed_path() {
+  return std::filesystem::absolute(std::bit_cast<const char*>(getauxval(AT_EXECFN)));
 }
 
 Status replace_process(ProcessCommand command) {
@@ -111,6 +118,11 @@ Status ProcessHandle::send_signal(int signal_number) const {
 bool ProcessHandle::wait_for_exit(Duration timeout) const {
   pollfd request{.fd = pidfd_.get(), .events = POLLIN};
   return poll(&request, 1, static_cast<int>(to_milliseconds(timeout))) > 0;
+}
+
+bool ProcessHandle::reap_child() const {
+  int wait_status = 0;
+  return waitpid(process_id_, &wait_status, 0) == process_id_ && wait_status == 0;
 }
 
 }  // namespace pairstore

@@ -27,6 +27,10 @@ std::vector<std::string> get_environment();
 // cannot be reopened, as for a socket.
 Result<ProcessCommand> read_process_command(pid_t process_id);
 
+// Returns the absolute path by which this process was executed. An upgrade can rename the running
+// file or change a symbolic link, and puts the new program at this path.
+std::string get_executed_path();
+
 // Replaces this process with command, but keeps its directory and log. Returns only on failure.
 Status replace_process(ProcessCommand command);
 
@@ -41,6 +45,8 @@ class ProcessHandle {
   [[nodiscard]] Status send_signal(int signal_number) const;
   // Returns false if the process has not exited after timeout.
   [[nodiscard]] bool wait_for_exit(Duration timeout) const;
+  // Reaps a child that has exited. Returns true if its exit status was 0.
+  [[nodiscard]] bool reap_child() const;
 
  private:
   ProcessHandle(pid_t process_id, FileDescriptor pidfd)

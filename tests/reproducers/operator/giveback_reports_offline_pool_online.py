@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`giveback` returns once the controller serves its pools, and fails otherwise.
 
 Two shelves are stopped, so `status` shows the pools as offline and hosts get no answer. `giveback

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A runbook remedy clears its message without loss.
 
 The two controllers of a new pair have different key files, as after running the command of

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A controller refuses to restart if its program file or cluster file is unusable.
 
 Each case makes one change and runs `rolling-restart`. The controller stops, executes the program

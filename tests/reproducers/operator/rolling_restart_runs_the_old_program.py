@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`rolling-restart` runs the new program on each controller.
 
 docs/cluster.md: "Install the new program at the path of the old one". The operator keeps the old

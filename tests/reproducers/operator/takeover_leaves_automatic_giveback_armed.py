@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """After `takeover CONTROLLER`, its pools stay on the partner until `giveback`.
 
 pair0-a crashes and restarts, so pair0-b serves its pool. The operator runs `takeover pair0-a` to

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """After SIGTERM a controller's journal is valid after a reboot, so a pair that was shut down
 cleanly returns without --accept-data-loss.
 

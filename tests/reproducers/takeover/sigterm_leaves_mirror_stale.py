@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """When the owner of an in_sync pool stops, its partner takes the pool, and requests stall for at
 most 15 s.
 
