@@ -221,7 +221,7 @@ class Store {
   [[nodiscard]] virtual std::shared_ptr<const LossReport> get_loss_report() const = 0;
 
   // Lets the failing checkpoint succeed by giving up unreadable blocks, which then fail to read
-  // even if their disks return. Refused unless checkpoints fail while enough disks are available.
+  // even if their disks return. Refused unless such blocks are what makes checkpoints fail.
   virtual Status discard_unreadable_data() = 0;
 
   virtual DiskManager& get_disk_manager() = 0;

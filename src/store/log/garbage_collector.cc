@@ -90,6 +90,20 @@ Task<Status> GarbageCollector::collect_garbage() {
   co_return status_;
 }
 
+Task<std::vector<TaggedBlock>> GarbageCollector::rewrite_pages(std::vector<TaggedBlock> pages) {
+  std::vector<TaggedBlock> rewritten_pages;
+  for (size_t index = 0; index < pages.size() && has_space_for(1); ++index) {
+    std::vector<TaggedBlock> blocks{pages[index]};
+    const Result<BlockMapWriter::Relocation> relocation =
+        co_await writer_.relocate_blocks(std::move(blocks), /*may_destroy=*/false);
+    // After a failure, the next transaction detaches the page's unreadable ancestor.
+    if (!relocation || !relocation->read_status) continue;
+    record_probe("store.unprotected_page_rewritten");
+    rewritten_pages.push_back(pages[index]);
+  }
+  co_return rewritten_pages;
+}
+
 std::vector<SegmentId> GarbageCollector::list_victims(Purpose purpose) const {
   std::vector<std::pair<uint32_t, SegmentId>> candidates;
   for (const auto& [segment_id, usage] : log_.get_segments()) {
@@ -98,6 +112,7 @@ std::vector<SegmentId> GarbageCollector::list_victims(Purpose purpose) const {
                                  ? usage.live_blocks <= plan_.max_victim_live_blocks
                                  : exceptions_.needs_relocation(log_.get_array(), segment_id);
     if (!is_eligible || exceptions_.blocked_ids.contains(segment_id)) continue;
+    if (failed_ids_.contains(segment_id)) continue;
     // A partly collected segment is finished first.
     candidates.emplace_back(usage.collected_offset > 0 ? 0 : usage.live_blocks, segment_id);
   }
@@ -135,7 +150,7 @@ Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) 
   const uint32_t step = log_.get_array().get_segment_state(segment_id).max_stripe_blocks;
   uint32_t offset = usage.collected_offset;
   while (offset < usage.end_offset && should_continue(purpose) &&
-         !exceptions_.blocked_ids.contains(segment_id)) {
+         !failed_ids_.contains(segment_id)) {
     const uint32_t end_offset = std::min(offset + step, usage.end_offset);
     const uint64_t block_count = end_offset - offset;
     const uint64_t max_live_blocks = std::min<uint64_t>(block_count, usage.live_blocks);
@@ -146,7 +161,7 @@ Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) 
     }
     reclaimed_blocks_ +=
         scale_to_new_segment(log_, usage, end_offset) - scale_to_new_segment(log_, usage, offset);
-    moves_.push_back({segment_id, end_offset, max_live_blocks,
+    moves_.push_back({segment_id, offset, end_offset, max_live_blocks,
                       block_count * usage.live_blocks / usage.end_offset,
                       move_stripes(segment_id, offset, end_offset)});
     offset = end_offset;
@@ -187,7 +202,10 @@ Task<> GarbageCollector::finish_oldest_move() {
   } else {
     moved_blocks_ += relocation->live_count + kMoveCostBlocks;
     if (!relocation->read_status) block_segment(move.segment_id, relocation->read_status.error());
-    if (!exceptions_.blocked_ids.contains(move.segment_id)) {
+    if (status_ && !failed_ids_.contains(move.segment_id)) {
+      // The segment is freed once collected_offset reaches its end, so no stripe may be skipped.
+      PAIRSTORE_CHECK(log_.get_segments().at(move.segment_id).collected_offset ==
+                      move.begin_offset);
       log_.set_collected_offset(move.segment_id, move.end_offset);
     }
   }
@@ -195,7 +213,8 @@ Task<> GarbageCollector::finish_oldest_move() {
 }
 
 void GarbageCollector::block_segment(SegmentId segment_id, const Error& cause) {
-  if (!exceptions_.blocked_ids.insert(segment_id).second) return;
+  if (!failed_ids_.insert(segment_id).second) return;
+  exceptions_.blocked_ids.insert(segment_id);
   exceptions_.damaged_ids.insert(segment_id);
   record_probe("store.segment_damaged");
   logger_.log_warning("segment {} stays allocated until its blocks are readable or overwritten: {}",

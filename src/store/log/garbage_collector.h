@@ -52,13 +52,17 @@ class GarbageCollector {
   // Collects the emptiest segments until the plan's target is met. Then collects a bounded part of
   // the segments that need relocation. After a failure the transaction must be rolled back.
   Task<Status> collect_garbage();
+  // Moves as many of the map pages as the free space allows, without reading their stripe headers.
+  // Returns those that the new trees do not use.
+  Task<std::vector<TaggedBlock>> rewrite_pages(std::vector<TaggedBlock> pages);
 
  private:
   enum class Purpose : uint8_t { kFreeSpace, kRelocation };
 
-  // The collection of consecutive stripes that end at end_offset.
+  // The collection of the consecutive stripes from begin_offset to end_offset.
   struct Move {
     SegmentId segment_id;
+    uint32_t begin_offset;
     uint32_t end_offset;
     uint64_t max_live_blocks;
     uint64_t expected_live_blocks;
@@ -85,6 +89,8 @@ class GarbageCollector {
   std::deque<Move> moves_;         // Running, in the order of their stripes.
   uint64_t moved_blocks_ = 0;      // For the current purpose.
   uint64_t reclaimed_blocks_ = 0;  // Free, but not writable in this transaction.
+  // Victims with a failed move. exceptions_.blocked_ids can be cleared during the transaction.
+  absl::btree_set<SegmentId> failed_ids_;
   bool is_out_of_space_ = false;
   Status status_;
 };

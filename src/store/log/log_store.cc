@@ -19,6 +19,10 @@ constexpr uint64_t kMinBatchBlocks = 8;
 // Consecutive reclaim transactions without a gain, after which the pool is physically full.
 constexpr int kMaxReclaimsWithoutGain = 4;
 constexpr Duration kLayerDecodingCost(100);
+constexpr Duration kBlobCopyRetryDelay = std::chrono::minutes(1);
+// The headers and the padding of the stripes that separate blobs from their copies.
+constexpr uint64_t kBlobCopyOverheadBlocks = 12;
+constexpr size_t kMaxRewrittenPageCount = 4096;
 
 }  // namespace
 
@@ -108,16 +112,32 @@ Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batc
   PAIRSTORE_CHECK(!unconfirmed_);
   array_->set_priority(batch.priority);
   has_family_runs_ = confirmed_->has_family_runs || batch.feature_level >= kThirdFeatureLevel;
+  has_blob_copies_ = batch.feature_level >= kFourthFeatureLevel &&
+                     environment_.runtime.get_time() >= blob_copy_retry_time_;
   while (true) {
     Result<std::string> root = co_await try_write_checkpoint(batch);
     if (root) {
       checkpoint_failures_.reset();
       max_detached_level_ = 0;
-      is_discarding_ = false;
+      discarded_obstacle_ = LossObstacle::kNone;
+      segment_exceptions_.discarded_ids.clear();
+      segment_exceptions_.mapped_blocks.clear();
       co_return root;
     }
     if (root.error().code == ErrorCode::kStaleRequest) co_return root;
+    if (root.error().code == ErrorCode::kNoSpace && std::exchange(has_blob_copies_, false)) {
+      environment_.logger.log_warning("the disks lack space for a second copy of the metadata: {}",
+                                      root.error().message);
+      blob_copy_retry_time_ = environment_.runtime.get_time() + kBlobCopyRetryDelay;
+      continue;
+    }
     record_checkpoint_failure(root.error());
+    checkpoint_failures_->loss_obstacle = find_loss_obstacle(root.error());
+    if (discarded_obstacle_ == LossObstacle::kBlockedSegments &&
+        checkpoint_failures_->loss_obstacle == LossObstacle::kBlockedSegments) {
+      discard_blocked_segments(batch);
+      continue;
+    }
     // The partner would fail in the same way, and reads can go on until disks return or are added.
     record_probe("store.checkpoint_blocked");
     environment_.logger.log_error(
@@ -144,21 +164,51 @@ Status LogStore::discard_unreadable_data() {
                       "checkpoints of {} do not fail; overwrite, trim or delete the lost data",
                       environment_.pool.get_pool().name);
   }
+  if (checkpoint_failures_->loss_obstacle == LossObstacle::kNone) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "checkpoints of {} are not blocked by unreadable data; their last error is: {}",
+        environment_.pool.get_pool().name, checkpoint_failures_->last_message);
+  }
   environment_.logger.make_event_logger("loss").log_warning(
       "an operator has given up the unreadable data that keeps checkpoints from succeeding");
-  is_discarding_ = true;
+  discarded_obstacle_ = checkpoint_failures_->loss_obstacle;
   return {};
 }
 
-Task<> LogStore::prepare_discarded_segments() {
-  for (const SegmentId segment_id : segment_exceptions_.damaged_ids) {
-    const auto segment = log_.get_segments().find(segment_id);
-    if (!is_discarding_ || segment == log_.get_segments().end() || !segment->second.holds_data()) {
-      continue;
+LogStore::LossObstacle LogStore::find_loss_obstacle(const Error& error) const {
+  if (error.code == ErrorCode::kLimitExceeded) return LossObstacle::kPartialBlocks;
+  return error.code == ErrorCode::kNoSpace && !list_discardable_segments().empty()
+             ? LossObstacle::kBlockedSegments
+             : LossObstacle::kNone;
+}
+
+std::vector<SegmentId> LogStore::list_discardable_segments() const {
+  std::vector<SegmentId> segment_ids;
+  for (const auto& [segment_id, usage] : log_.get_segments()) {
+    if (usage.holds_data() && segment_exceptions_.damaged_ids.contains(segment_id) &&
+        !segment_exceptions_.discarded_ids.contains(segment_id)) {
+      segment_ids.push_back(segment_id);
     }
-    log_.close_segment(segment_id);
-    segment_exceptions_.discarded_ids.insert(segment_id);
   }
+  std::ranges::stable_sort(segment_ids, {}, [this](SegmentId segment_id) {
+    return log_.get_segments().at(segment_id).live_blocks;
+  });
+  return segment_ids;
+}
+
+void LogStore::discard_blocked_segments(const CheckpointBatch& batch) {
+  const uint64_t reserve_blocks = plan_reclaim_space(log_, get_space_demand(batch)).reserve_blocks;
+  uint64_t free_blocks = log_.get_writable_blocks();
+  for (const SegmentId segment_id : list_discardable_segments()) {
+    segment_exceptions_.discarded_ids.insert(segment_id);
+    free_blocks += array_->get_segment_state(segment_id).capacity_blocks -
+                   log_.get_segments().at(segment_id).live_blocks;
+    if (free_blocks >= reserve_blocks) break;
+  }
+}
+
+Task<> LogStore::prepare_discarded_segments() {
   if (segment_exceptions_.discarded_ids.empty()) co_return;
   co_await load_mapped_blocks(pages_, confirmed_->map, segment_exceptions_);
   for (const auto& [segment_id, blocks] : segment_exceptions_.mapped_blocks) {
@@ -209,12 +259,14 @@ SpaceDemand LogStore::get_space_demand(const CheckpointBatch& batch) const {
       limit_blocks - std::min(limit_blocks, confirmed_->map.used_blocks);
   size_t write_count = batch.writes.size();
   for (const CheckpointBatch& later : batch.later_batches) write_count += later.writes.size();
-  return {.batch_blocks = write_count,
-          .next_batch_blocks =
-              std::max(write_count, std::min(get_max_batch_blocks(), admissible_blocks)),
-          .blob_blocks =
-              estimate_run_blocks(batch.metadata.size() + get_total_size(batch.metadata_pages)) +
-              count_blocks(confirmed_->family_runs) + confirmed_->manifest.pointers.size() + 1};
+  const uint64_t blob_blocks =
+      estimate_run_blocks(batch.metadata.size() + get_total_size(batch.metadata_pages)) +
+      count_blocks(confirmed_->family_runs) + confirmed_->manifest.pointers.size() + 1;
+  return {
+      .batch_blocks = write_count,
+      .next_batch_blocks =
+          std::max(write_count, std::min(get_max_batch_blocks(), admissible_blocks)),
+      .blob_blocks = has_blob_copies_ ? (2 * blob_blocks) + kBlobCopyOverheadBlocks : blob_blocks};
 }
 
 Task<> LogStore::wait_until_writable() {
@@ -303,20 +355,24 @@ Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& ba
        .max_detached_level = max_detached_level_,
        .unreadable_pages = unreadable_pages_,
        .on_unreadable_block = std::bind_front(&LossMonitor::add_transaction_suspect, &monitor_),
-       .may_destroy_partial_blocks = is_discarding_,
+       .may_destroy_partial_blocks = discarded_obstacle_ == LossObstacle::kPartialBlocks,
        .has_several_batches = !batch.later_batches.empty()});
   GarbageCollector collector(log_, writer, plan, segment_exceptions_, environment_.logger);
   Status status = co_await writer.detach_unreadable_pages();
   if (status && !transaction_.is_reclaim) status = co_await merge_readable_data(writer);
   for (size_t index = 0; status && index <= batch.later_batches.size(); ++index) {
     const CheckpointBatch& changes = index == 0 ? batch : batch.later_batches[index - 1];
-    co_await writer.apply_volume_operations(changes.volume_operations);
-    status = co_await writer.zero_ranges(changes.zeroed_ranges);
+    status = co_await writer.apply_volume_operations(changes.volume_operations);
+    if (status) status = co_await writer.zero_ranges(changes.zeroed_ranges);
     if (status) status = co_await writer.write_blocks(changes.writes);
   }
   if (status) status = co_await writer.run_sweeps(capacity_blocks);
   if (status) status = co_await collector.collect_garbage();
   if (!status) co_return forward_error(status);
+  if (!transaction_.is_reclaim) {
+    transaction_.rewritten_pages =
+        co_await collector.rewrite_pages(monitor_.list_unprotected_pages(kMaxRewrittenPageCount));
+  }
   transaction_.changed_chunks = writer.take_changed_chunks();
   co_return co_await writer.finish();
 }
@@ -332,11 +388,16 @@ Task<Status> LogStore::merge_readable_data(BlockMapWriter& writer) {
 
 Task<Result<Checkpoint>> LogStore::append_checkpoint(const CheckpointBatch& batch,
                                                      const SpacePlan& plan) {
-  const size_t ignored_blocked_count = is_discarding_ ? segment_exceptions_.blocked_ids.size() : 0;
+  const size_t ignored_blocked_count =
+      segment_exceptions_.discarded_ids.empty() ? 0 : segment_exceptions_.blocked_ids.size();
+  // A reclaim transaction can use the last free segments, so it must not enlarge the metadata.
+  const bool may_add_copies =
+      !transaction_.is_reclaim || !confirmed_->manifest.copy_pointers.empty();
   // The store cannot open without its runs, and does not read them while it is open. So any fault
   // causes all of them to be written again, with the best redundancy that is available then.
   const RunOptions options{.serial = 1 + array_->get_fault_count() + lost_range_count_,
-                           .is_single_run = !has_family_runs_};
+                           .is_single_run = !has_family_runs_,
+                           .has_copies = has_blob_copies_ && may_add_copies};
   RunWriter metadata_writer(
       log_, slicer_, transaction_.keeps_metadata ? RunList() : confirmed_->metadata_runs, options);
   RunWriter family_writer(log_, slicer_, confirmed_->family_runs, options);
@@ -370,6 +431,12 @@ Task<Result<Checkpoint>> LogStore::append_checkpoint(const CheckpointBatch& batc
   Result<Blob> manifest = co_await append_blob(log_, slicer_, view_as_bytes(contents));
   if (!manifest) co_return forward_error(manifest);
   checkpoint.manifest = std::move(*manifest);
+  if (options.has_copies) {
+    log_.finish_stripes();
+    const Status status =
+        co_await append_blob_copy(log_, slicer_, view_as_bytes(contents), checkpoint.manifest);
+    if (!status) co_return forward_error(status);
+  }
 
   const size_t free_count = log_.get_free_segment_count_after_commit();
   // A reclaim transaction may use the last segments, because its victims become free later. Victims
@@ -399,7 +466,7 @@ void LogStore::commit_transaction() {
   const std::weak_ptr<const Checkpoint> previous = confirmed_;
   confirmed_ = std::exchange(unconfirmed_, nullptr);
   reader_.switch_view(*confirmed_->view);
-  monitor_.handle_confirmation();
+  monitor_.handle_confirmation(std::exchange(transaction_, {}).rewritten_pages);
   array_->confirm_checkpoint();
   release_task_ = release_checkpoint(previous, log_.commit());
 }
@@ -407,7 +474,7 @@ void LogStore::commit_transaction() {
 std::shared_ptr<const PinnedCheckpoint> LogStore::make_pinned(Checkpoint checkpoint,
                                                               uint64_t checkpoint_number) {
   auto view = std::make_shared<ReadView>(
-      ReadView{checkpoint_number, checkpoint.map, std::exchange(transaction_, {}).changed_chunks});
+      ReadView{checkpoint_number, checkpoint.map, std::exchange(transaction_.changed_chunks, {})});
   return {new PinnedCheckpoint{std::move(checkpoint), std::move(view)},
           [this](const PinnedCheckpoint* unused) {
             delete unused;
@@ -435,7 +502,8 @@ void LogStore::request_background_work() {
     return segment_exceptions_.needs_relocation(*array_, segment_id) &&
            !usage.is_held_by_detached_pages();
   });
-  if (needs_relocation || should_merge_data_ || confirmed_->map.has_sweep()) {
+  if (needs_relocation || should_merge_data_ || confirmed_->map.has_sweep() ||
+      monitor_.has_unprotected_pages()) {
     environment_.request_checkpoint();
   }
   if (!segment_exceptions_.blocked_ids.empty() && !retry_timer_->is_pending()) {
@@ -446,7 +514,7 @@ void LogStore::request_background_work() {
 void LogStore::handle_lost_rows(BlockAddress begin, BlockAddress end) {
   ++lost_range_count_;
   monitor_.add_suspect_addresses(begin, end);
-  // Cached pages are saved, and the readable blocks of those rows regain their redundancy.
+  // The readable blocks of those rows regain their redundancy.
   segment_exceptions_.damaged_ids.insert(get_segment_id(begin));
   environment_.request_checkpoint();
 }

@@ -58,10 +58,14 @@ class LogStore final : public Store {
   [[nodiscard]] std::shared_ptr<const LossReport> get_loss_report() const override;
 
  private:
+  // The unreadable data that can keep a checkpoint from succeeding.
+  enum class LossObstacle : uint8_t { kNone, kBlockedSegments, kPartialBlocks };
+
   // Of the attempts to write one checkpoint.
   struct CheckpointFailures {
     TimePoint first_time;
     std::string last_message;
+    LossObstacle loss_obstacle = LossObstacle::kNone;  // Of the last try_write_checkpoint().
   };
 
   // A transaction that is written, or is being written, and is not confirmed yet.
@@ -69,6 +73,7 @@ class LogStore final : public Store {
     bool is_reclaim = false;      // It only collects garbage.
     bool keeps_metadata = false;  // The confirmed metadata is unreadable, and stays where it is.
     std::vector<ChangedChunks> changed_chunks;
+    std::vector<TaggedBlock> rewritten_pages;  // Of LossMonitor::list_unprotected_pages().
   };
 
   StoreEnvironment& connect_environment();
@@ -80,6 +85,11 @@ class LogStore final : public Store {
   Task<Result<std::string>> try_write_checkpoint(const CheckpointBatch& batch);
   // Waits for the release of the previous checkpoint, and for enough disks.
   Task<> wait_until_writable();
+  [[nodiscard]] LossObstacle find_loss_obstacle(const Error& error) const;
+  // Returns the damaged data segments that are not discarded yet, the emptiest first.
+  [[nodiscard]] std::vector<SegmentId> list_discardable_segments() const;
+  // Discards the fewest segments that give the batch its space, and at least one.
+  void discard_blocked_segments(const CheckpointBatch& batch);
   Task<> prepare_discarded_segments();
   // Returns the confirmed metadata, from memory if this store has written it.
   Task<Result<std::vector<SharedBytes>>> load_metadata_pages();
@@ -119,10 +129,13 @@ class LogStore final : public Store {
   SegmentExceptions segment_exceptions_;
   UnreadableMapPages unreadable_pages_;
   uint32_t max_detached_level_ = 0;
-  uint64_t lost_range_count_ = 0;  // Calls of handle_lost_rows().
-  bool has_family_runs_ = false;   // In the checkpoints that are being written.
+  uint64_t lost_range_count_ = 0;                      // Calls of handle_lost_rows().
+  bool has_family_runs_ = false;                       // In the checkpoints that are being written.
+  bool has_blob_copies_ = false;                       // Likewise. See Blob::copy_pointers.
+  TimePoint blob_copy_retry_time_ = TimePoint::min();  // After the copies have not fitted.
   bool should_merge_data_ = false;
-  bool is_discarding_ = false;  // From discard_unreadable_data() until a checkpoint succeeds.
+  // Set from discard_unreadable_data() until a checkpoint succeeds.
+  LossObstacle discarded_obstacle_ = LossObstacle::kNone;
   std::unique_ptr<Timer> retry_timer_;  // Pending while a segment is blocked.
   LossMonitor monitor_;
   BlockReader reader_;

@@ -15,10 +15,17 @@ constexpr Duration kMaxSurveyInterval = std::chrono::seconds(10);
 constexpr int kSurveyPauseFactor = 9;
 constexpr size_t kEntriesPerMapScanStep = 1024;
 constexpr Duration kVolumeSurveyCost = std::chrono::microseconds(20);
+constexpr Duration kPageListingCost = std::chrono::microseconds(5);
+constexpr size_t kTreeCount = 3;
 
 BufferedTree open_family_tree(PageStore& pages, const BlockMapState& map, bool is_ownership_tree) {
   return is_ownership_tree ? BufferedTree(pages, kOwnershipTree, map.ownership_tree)
                            : BufferedTree(pages, kLocationTree, map.location_tree);
+}
+
+std::array<BufferedTree, kTreeCount> open_all_trees(PageStore& pages, const BlockMapState& map) {
+  return {open_family_tree(pages, map, true), open_family_tree(pages, map, false),
+          BufferedTree(pages, kDeadBlockTree, map.dead_block_tree)};
 }
 
 std::vector<VolumeId> list_family_volumes(const BlockMapState& map, FamilyId family_id) {
@@ -89,7 +96,20 @@ void LossMonitor::request_map_scan() {
   condition_.notify_all();
 }
 
-void LossMonitor::handle_confirmation() {
+std::vector<TaggedBlock> LossMonitor::list_unprotected_pages(size_t max_count) const {
+  std::vector<TaggedBlock> pages;
+  for (const auto& [address, page] : unprotected_pages_) {
+    if (pages.size() == max_count) break;
+    pages.push_back(page);
+  }
+  return pages;
+}
+
+void LossMonitor::handle_confirmation(std::span<const TaggedBlock> rewritten_pages) {
+  for (const TaggedBlock& page : rewritten_pages) {
+    unprotected_pages_.erase(page.pointer.address);
+    dependencies_.pages.release_page(page.pointer.address);
+  }
   for (const auto& [key, mask] : std::exchange(transaction_suspects_, {})) {
     add_suspect_mask(key, mask);
   }
@@ -100,7 +120,7 @@ DamageSuspects LossMonitor::get_suspects() const {
   DamageSuspects suspects = suspects_;
   for (const auto& [key, mask] : transaction_suspects_) suspects.blocks[key] |= mask;
   if (scanned_addresses_) suspects.addresses.add_set(*scanned_addresses_);
-  suspects.needs_map_scan |= scanned_addresses_ || !page_gaps_.empty();
+  suspects.needs_map_scan |= scanned_addresses_ || !page_gaps_.empty() || has_unprotected_pages();
   return suspects;
 }
 
@@ -141,9 +161,7 @@ Task<> LossMonitor::run_surveys() {
 
 Task<bool> LossMonitor::can_reattach_page() {
   const std::shared_ptr<const BlockMapState> map = dependencies_.get_map();
-  const std::array trees{open_family_tree(dependencies_.pages, *map, true),
-                         open_family_tree(dependencies_.pages, *map, false),
-                         BufferedTree(dependencies_.pages, kDeadBlockTree, map->dead_block_tree)};
+  const std::array trees = open_all_trees(dependencies_.pages, *map);
   for (const BufferedTree& tree : trees) {
     const bool can_reattach = co_await tree.can_reattach_page();
     if (can_reattach) co_return true;
@@ -323,6 +341,8 @@ Task<> LossMonitor::run_map_scans() {
     record_probe("store.map_scanned");
     suspects_.needs_map_scan = false;
     scanned_addresses_ = std::exchange(suspects_.addresses, {});
+    // First, because the scans evict cached pages.
+    co_await retain_unprotected_pages(*scanned_addresses_);
     std::vector<PageGap> gaps;
     co_await scan_tree(/*is_ownership_tree=*/true, *scanned_addresses_, gaps);
     co_await scan_tree(/*is_ownership_tree=*/false, *scanned_addresses_, gaps);
@@ -332,6 +352,26 @@ Task<> LossMonitor::run_map_scans() {
     scanned_addresses_.reset();
     condition_.notify_all();
     co_await sleep_for(dependencies_.environment.runtime, kMinSurveyInterval);
+  }
+}
+
+Task<> LossMonitor::retain_unprotected_pages(const IntervalSet& addresses) {
+  PageStore& pages = dependencies_.pages;
+  for (size_t tree_index = 0; tree_index < kTreeCount && !addresses.is_empty(); ++tree_index) {
+    for (KeyRange keys; keys.begin < keys.end;) {
+      co_await pages.get_slicer().reserve_time(kPageListingCost);
+      const std::shared_ptr<const BlockMapState> map = dependencies_.get_map();
+      const std::array trees = open_all_trees(pages, *map);
+      const BufferedTree::PageListing listing =
+          co_await trees[tree_index].list_pages_at(keys.begin);
+      keys.begin = listing.end;
+      for (const TaggedBlock& page : listing.pages) {
+        const BlockAddress address = page.pointer.address;
+        if (!addresses.contains(address) || !pages.try_retain_page(address)) continue;
+        if (!has_unprotected_pages()) dependencies_.environment.request_checkpoint();
+        unprotected_pages_.try_emplace(address, page);
+      }
+    }
   }
 }
 

@@ -19,7 +19,8 @@ struct DamageSuspects {
 
 // Keeps the LossReport current. It changes nothing on the disks: it reads the suspects again and
 // again, and forgets each one that no volume fails to read, whether it has returned or has been
-// overwritten.
+// overwritten. A cached map page can hide a loss until the next takeover, so it also finds the
+// cached pages of lost rows, and keeps them in memory until a checkpoint has written them again.
 class LossMonitor {
  public:
   struct Dependencies {
@@ -38,8 +39,12 @@ class LossMonitor {
   // The block stays a suspect at least until a survey of the next confirmed map.
   void add_transaction_suspect(TreeKey location_key);
   void add_suspect_addresses(BlockAddress begin, BlockAddress end);
-  void handle_confirmation();
+  // Call for each confirmed transaction, with the part of list_unprotected_pages() that it moved.
+  void handle_confirmation(std::span<const TaggedBlock> rewritten_pages);
 
+  // Returns up to max_count map pages that are in lost rows, and perhaps exist only in memory.
+  [[nodiscard]] std::vector<TaggedBlock> list_unprotected_pages(size_t max_count) const;
+  [[nodiscard]] bool has_unprotected_pages() const { return !unprotected_pages_.empty(); }
   [[nodiscard]] DamageSuspects get_suspects() const;
   [[nodiscard]] std::shared_ptr<const LossReport> get_report() const { return report_; }
 
@@ -72,6 +77,7 @@ class LossMonitor {
   void publish_report(const SectorSets& losses);
 
   Task<> run_map_scans();
+  Task<> retain_unprotected_pages(const IntervalSet& addresses);
   Task<> scan_tree(bool is_ownership_tree, const IntervalSet& addresses,
                    std::vector<PageGap>& gaps);
 
@@ -80,8 +86,9 @@ class LossMonitor {
   MaskMap transaction_suspects_;
   MaskMap new_suspects_;  // Added during the current survey, which must not remove them.
   std::vector<PageGap> page_gaps_;
-  std::optional<IntervalSet> scanned_addresses_;  // Present while a scan runs.
-  bool has_recovered_ = false;                    // In the current survey.
+  absl::btree_map<BlockAddress, TaggedBlock> unprotected_pages_;  // The PageStore retains them.
+  std::optional<IntervalSet> scanned_addresses_;                  // Present while a scan runs.
+  bool has_recovered_ = false;                                    // In the current survey.
   std::shared_ptr<const LossReport> report_ = std::make_shared<LossReport>();
   Condition condition_;
   Task<> survey_task_;

@@ -54,6 +54,11 @@ void encode_blob(const Blob& blob, proto::StoreBlob& message) {
     message.add_addresses(pointer.address);
     message.add_checksums(pointer.checksum);
   }
+  BlockAddress copy_address = 0;
+  for (const BlockPointer& pointer : blob.copy_pointers) {
+    message.add_copy_address_deltas(pointer.address - copy_address);
+    copy_address = pointer.address;
+  }
 }
 
 Result<Blob> decode_blob(const proto::StoreBlob& message) {
@@ -64,9 +69,19 @@ Result<Blob> decode_blob(const proto::StoreBlob& message) {
                       "a blob of {} bytes has {} addresses and {} checksums", message.size_bytes(),
                       message.addresses_size(), message.checksums_size());
   }
+  const int copy_count = message.copy_address_deltas_size();
+  if (copy_count != 0 && copy_count != message.addresses_size()) {
+    return make_error(ErrorCode::kCorruption, "a blob has {} addresses and {} copy addresses",
+                      message.addresses_size(), copy_count);
+  }
   Blob blob{.size_bytes = message.size_bytes()};
   for (int index = 0; index < message.addresses_size(); ++index) {
     blob.pointers.push_back({message.addresses(index), message.checksums(index)});
+  }
+  BlockAddress copy_address = 0;
+  for (int index = 0; index < copy_count; ++index) {
+    copy_address += message.copy_address_deltas(index);
+    blob.copy_pointers.push_back({copy_address, message.checksums(index)});
   }
   return blob;
 }
@@ -156,7 +171,7 @@ std::string encode_root(const Checkpoint& checkpoint, const SegmentLog& log) {
   root.set_next_segment_id(log.get_next_segment_id());
   encode_blob(manifest, *root.mutable_manifest());
   absl::btree_set<SegmentId> segment_ids;
-  for (const BlockPointer& pointer : manifest.pointers) {
+  for (const BlockPointer& pointer : manifest.list_all_pointers()) {
     segment_ids.insert(get_segment_id(pointer.address));
   }
   for (const SegmentId segment_id : segment_ids) {

@@ -13,10 +13,17 @@ namespace pairstore {
 struct Blob {
   uint64_t size_bytes = 0;
   std::vector<BlockPointer> pointers;
+  // Empty, or the same blocks in other stripes. With a shelf down, a row has no redundancy left.
+  std::vector<BlockPointer> copy_pointers;
+
+  [[nodiscard]] std::vector<BlockPointer> list_all_pointers() const;
 };
 
 Task<Result<Blob>> append_blob(SegmentLog& log, TimeSlicer& slicer, ByteSpan contents);
-// Returns the concatenation of the blobs, after one round of concurrent reads.
+// Sets blob.copy_pointers. Requires SegmentLog::finish_stripes() after append_blob().
+Task<Status> append_blob_copy(SegmentLog& log, TimeSlicer& slicer, ByteSpan contents, Blob& blob);
+// Returns the concatenation of the blobs, after one round of concurrent reads. Reads the copies of
+// the blocks that are unreadable or late.
 Task<Result<Bytes>> read_blobs(SegmentArray& array, TimeSlicer& slicer, std::vector<Blob> blobs);
 void free_blob(SegmentLog& log, const Blob& blob);
 
@@ -33,9 +40,11 @@ using RunList = std::vector<std::shared_ptr<const RecordRun>>;
 struct RunOptions {
   uint64_t serial = 0;
   bool is_single_run = false;  // Format version 2 has one blob, which each checkpoint replaces.
+  bool has_copies = false;     // See Blob::copy_pointers.
 };
 
 std::vector<Blob> list_blobs(const RunList& runs);
+// Without the copies.
 uint64_t count_blocks(const RunList& runs);
 // Returns an upper bound of the blocks of the runs for records of size_bytes in total.
 uint64_t estimate_run_blocks(uint64_t size_bytes);

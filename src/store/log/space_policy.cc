@@ -75,6 +75,7 @@ SpacePlan plan_space(const SegmentArray& array, const Occupancy& occupancy,
   const uint64_t move_reserve =
       std::min(3 * next_batch_blocks,
                subtract_saturating(total_blocks, occupancy.live_blocks + reserve) / 4);
+  plan.reserve_blocks = reserve;
   plan.target_free_blocks =
       std::max(reserve + move_reserve,
                subtract_saturating(total_blocks,

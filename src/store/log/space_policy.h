@@ -17,6 +17,7 @@ struct SpacePlan {
   // A checkpoint must leave this many free segments, so that its successor can collect garbage.
   size_t min_free_segments = 0;
 
+  uint64_t reserve_blocks = 0;  // The part of target_free_blocks that the next checkpoint needs.
   // Garbage collection runs until this much is writable after the commit, within its limits.
   uint64_t target_free_blocks = 0;
   uint64_t max_moved_blocks = 0;

@@ -223,7 +223,8 @@ class StoreVerifier {
 
   Task<Status> verify_segment_usage() {
     const auto add_blob = [this](const Blob& blob) {
-      for (const BlockPointer& pointer : blob.pointers) add_reference({.value = pointer.address});
+      for (const BlockPointer& pointer : blob.list_all_pointers())
+        add_reference({.value = pointer.address});
     };
     add_blob(checkpoint_.manifest);
     std::ranges::for_each(list_blobs(checkpoint_.metadata_runs), add_blob);

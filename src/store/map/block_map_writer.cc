@@ -125,7 +125,7 @@ Task<Result<EntryVector>> BlockMapWriter::scan_owners(KeyRange keys, size_t entr
   co_return std::move(scanned.entries);
 }
 
-Task<> BlockMapWriter::apply_volume_operations(std::span<const VolumeOperation> operations) {
+Task<Status> BlockMapWriter::apply_volume_operations(std::span<const VolumeOperation> operations) {
   while (!operations.empty()) {
     const auto prefix = operations.first(std::min(operations.size(), kMaxDeletionRunLength));
     const size_t run_length =
@@ -134,9 +134,14 @@ Task<> BlockMapWriter::apply_volume_operations(std::span<const VolumeOperation> 
     operations = operations.subspan(step.size());
     if (step.front().target_id == step.front().source_id) continue;
     co_await delete_volumes(step);
+    if (const auto family_id = state_.family_ids.find_family_id(step.front().source_id)) {
+      const Status status = co_await reserve_layer_ids(*family_id);
+      if (!status) co_return status;
+    }
     copy_volume(step.front());
     co_await reserve_update_time();
   }
+  co_return Status();
 }
 
 Task<> BlockMapWriter::delete_volumes(std::span<const VolumeOperation> operations) {
@@ -192,6 +197,10 @@ Task<Status> BlockMapWriter::zero_ranges(std::span<const BlockRange> ranges) {
   }
   const Status status = co_await zero_short_ranges(short_ranges);
   if (!status) co_return status;
+  for (const auto& entry : deferred_ranges) {
+    const Status reserved = co_await reserve_layer_ids(entry.first);
+    if (!reserved) co_return reserved;
+  }
   for (auto& [family_id, intervals] : deferred_ranges) {
     record_probe("store.zeroing_deferred");
     for (const auto& entry : intervals) changed_chunks_.push_back({entry.first});
@@ -475,6 +484,16 @@ Task<Status> BlockMapWriter::run_sweeps(uint64_t max_used_blocks) {
   }
   for (const TreeKey key : state_.partial_blocks.release_unused_bases()) locations_.erase(key);
   co_return co_await run_purges();
+}
+
+Task<Status> BlockMapWriter::reserve_layer_ids(FamilyId family_id) {
+  const VolumeFamily& family = get_mutable_family(family_id);
+  while (family.get_sweep() && family.get_layers().size() > kMaxUnsweptLayerCount) {
+    tips_.clear();  // The sweep can remove their layers.
+    const Status status = co_await run_sweep_step(family_id);
+    if (!status) co_return status;
+  }
+  co_return Status();
 }
 
 Task<Status> BlockMapWriter::run_sweep_step(FamilyId family_id) {

@@ -62,7 +62,7 @@ class BlockMapWriter {
   Task<Result<bool>> merge_readable_data();
   // Merges the partial blocks whose base is partial too, so that rewrites form no long chain.
   Task<Status> shorten_partial_chains();
-  Task<> apply_volume_operations(std::span<const VolumeOperation> operations);
+  Task<Status> apply_volume_operations(std::span<const VolumeOperation> operations);
   // ranges are sorted and disjoint.
   Task<Status> zero_ranges(std::span<const BlockRange> ranges);
   // Appends the blocks to the log. writes are in any order, without duplicates. Their data must
@@ -135,6 +135,9 @@ class BlockMapWriter {
   // Adds the writes in written.mask to appends, or records them as destroyed.
   void add_slot_writes(ChunkId chunk, OwnedBlocks written, std::span<const BlockWrite> writes,
                        std::vector<BlockAppend>& appends);
+  // Sweeps the family, whatever the budget, until it has a free layer ID for each of its volumes.
+  // Call it before each step that adds layers.
+  Task<Status> reserve_layer_ids(FamilyId family_id);
   Task<Status> run_sweep_step(FamilyId family_id);
   // `stored` is all of the chunk's attached entries. changes are of distinct volumes. A sweep has
   // none.

@@ -7,7 +7,8 @@ constexpr Duration kSliceDuration = std::chrono::microseconds(50);
 
 }  // namespace
 
-TimeSlicer::TimeSlicer(Clock& clock) : timer_(clock.create_timer([this] { run_slice(); })) {}
+TimeSlicer::TimeSlicer(Clock& clock)
+    : clock_(clock), timer_(clock.create_timer([this] { run_slice(); })) {}
 
 Task<> TimeSlicer::reserve_time(Duration cost) {
   if (used_time_ >= kSliceDuration) {

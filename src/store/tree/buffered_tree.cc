@@ -215,6 +215,27 @@ Task<Status> BufferedTree::visit_pages(PageVisitor visitor) const {
   co_return Status();
 }
 
+Task<BufferedTree::PageListing> BufferedTree::list_pages_at(TreeKey key) const {
+  PageListing listing;
+  PathSearch search{.range = {.begin = key}, .page = state_.root};
+  while (search.page.pointer.address != 0) {
+    listing.pages.push_back({search.page.pointer, make_block_tag(options_.page_kind, key)});
+    if (search.page.level == 0) break;
+    const Result<SharedPage> page = co_await pages_.load_page(
+        search.page.pointer, options_.get_cache_priority(search.page.level));
+    if (!page) break;
+    if (search.page.level == 1) {
+      for (const TreeEntry& leaf : (*page)->get_children()) {
+        listing.pages.push_back({leaf.get_pointer(), make_block_tag(options_.page_kind, leaf.key)});
+      }
+      break;
+    }
+    search_page(search, **page);
+  }
+  listing.end = search.range.end;
+  co_return listing;
+}
+
 void BufferedTree::put(TreeEntry entry) {
   // The hint makes ascending keys, the common case, cheap.
   PendingValue& pending = pending_updates_.try_emplace(pending_updates_.end(), entry.key)->second;

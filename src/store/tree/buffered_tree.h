@@ -30,6 +30,11 @@ class BufferedTree {
     TreeKey end;  // Of the part that was scanned.
   };
 
+  struct PageListing {
+    std::vector<TaggedBlock> pages;  // Valid arguments of relocate_page().
+    TreeKey end;                     // Of the keys whose pages are listed.
+  };
+
   enum class ScanDepth : uint8_t { kAllPages, kAttachedPages };
 
   BufferedTree(PageStore& pages, TreeOptions options, TreeState state)
@@ -57,6 +62,9 @@ class BufferedTree {
   Task<Result<std::optional<TreeEntry>>> find_buffered_entry(TreeKey key) const;
   // Visits every page of the tree and its detached subtrees, parents first.
   Task<Status> visit_pages(PageVisitor visitor) const;
+  // Returns the attached pages on the path to key, and the siblings of its leaf. Reads no leaf, and
+  // omits what is below an unreadable page.
+  Task<PageListing> list_pages_at(TreeKey key) const;
 
   void put(TreeEntry entry);
   void erase(TreeKey key) { put({key}); }

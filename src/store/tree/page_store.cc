@@ -47,8 +47,22 @@ SharedPage PageStore::find_shared_page(BlockAddress address) {
   SharedPage page;
   if (cache_.visit_entry(address, [&page](const SharedPage& cached) { page = cached; }))
     return page;
+  if (const auto retained = retained_pages_.find(address); retained != retained_pages_.end()) {
+    return retained->second;
+  }
+  if (!recent_pages_.empty()) {
+    const RecentPage& recent = recent_pages_[address & (recent_pages_.size() - 1)];
+    if (recent.address == address && recent.page) return recent.page;
+  }
   const auto written = written_pages_.find(address);
   return written == written_pages_.end() ? nullptr : written->second.page;
+}
+
+bool PageStore::try_retain_page(BlockAddress address) {
+  SharedPage page = find_shared_page(address);
+  if (!page) return false;
+  retained_pages_[address] = std::move(page);
+  return true;
 }
 
 Task<Result<SharedPage>> PageStore::load_page(BlockPointer pointer, CachePriority priority) {

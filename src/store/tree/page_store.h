@@ -33,6 +33,10 @@ class PageStore {
   const TreePage* find_page(BlockAddress address, CachePriority priority);
   Task<Result<SharedPage>> load_page(BlockPointer pointer, CachePriority priority);
 
+  // Keeps a page in memory until release_page(). Returns false if it is not in memory now.
+  bool try_retain_page(BlockAddress address);
+  void release_page(BlockAddress address) { retained_pages_.erase(address); }
+
   Result<BlockPointer> write_page(SharedPage page, BlockTag tag, CachePriority priority);
   // The page stays readable through the committed root.
   void free_page(BlockAddress address);
@@ -69,6 +73,7 @@ class PageStore {
   SharedPage last_found_page_;
   // Of this transaction. They are not readable from the disks yet, so they cannot be evicted.
   absl::btree_map<BlockAddress, WrittenPage> written_pages_;
+  absl::btree_map<BlockAddress, SharedPage> retained_pages_;
   std::vector<BlockAddress> freed_addresses_;
   absl::btree_map<BlockAddress, std::vector<Callback<Result<SharedPage>>>> read_waiters_;
   Counters counters_;

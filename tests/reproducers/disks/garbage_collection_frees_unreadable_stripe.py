@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A failed read discards nothing, and reads succeed again if the disks return.
 
 One row that holds a stripe header is damaged on three disks of a 4+2 pool, so one block of the

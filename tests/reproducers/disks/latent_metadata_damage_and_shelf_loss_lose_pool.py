@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """One corrupt sector of unchanged metadata and the loss of one shelf lose the whole pool.
 
 A 4+2 pool has 400 volumes. One 4 KiB sector of its volume catalog is latently corrupt on one disk.

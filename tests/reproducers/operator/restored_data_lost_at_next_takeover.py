@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Data that is written after the "Lost data" procedure stays readable.
 
 Three data disks of a 4+2 pool are lost. The operator follows docs/disks.md and docs/runbook.md:

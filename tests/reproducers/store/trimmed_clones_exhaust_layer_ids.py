@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """One volume may have 16,384 snapshots and clones, and no request crashes a controller.
 
 A template has 8,000 clones. Each clone repeatedly trims 4 MiB, and a snapshot of another volume is

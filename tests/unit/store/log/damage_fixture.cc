@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/crc32c.h"
+#include "store/stripes/stripe_header.h"
 
 namespace pairstore {
 namespace {
@@ -113,6 +114,14 @@ void DamageFixture::damage_data_block(VolumeId volume_id, uint64_t block_index) 
 
 void DamageFixture::damage_page(BlockPointer page) {
   damage_row_with([&](const auto& block) { return compute_crc32c(block) == page.checksum; });
+}
+
+void DamageFixture::damage_stripe_header(BlockPointer block) {
+  damage_row_with([&](const MemoryDiskArray::Block& cell) {
+    const auto header = std::bit_cast<stripes::StripeHeader>(cell);
+    return view_as_text(cell).substr(sizeof(uint32_t)).starts_with("STRP") &&
+           std::ranges::count(header.entries, block.checksum, &stripes::StripeEntry::checksum) > 0;
+  });
 }
 
 std::vector<uint64_t> DamageFixture::list_written_rows() const {

@@ -33,6 +33,8 @@ class DamageFixture : public LogStoreFixture {
   void damage_row(uint64_t row_index);
   void damage_data_block(VolumeId volume_id, uint64_t block_index);
   void damage_page(BlockPointer page);
+  // Damages the row of the header of each stripe that lists the block.
+  void damage_stripe_header(BlockPointer block);
   [[nodiscard]] std::vector<uint64_t> list_written_rows() const;
   // Undoes the damage, except where the store has written since.
   void restore_rows();

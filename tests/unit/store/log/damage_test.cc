@@ -157,6 +157,37 @@ INSTANTIATE_TEST_SUITE_P(Trees, MapDamageTest,
                                          &BlockMapState::location_tree,
                                          &BlockMapState::dead_block_tree));
 
+class CachedPageTest : public DamageFixture,
+                       public testing::WithParamInterface<TreeState BlockMapState::*> {
+ protected:
+  CachedPageTest() : DamageFixture(1, {.max_leaf_entries = 12, .max_children = 4}) {
+    cluster_.settings.store.map_cache_size = 0;
+    reopen_store();
+  }
+};
+
+TEST_P(CachedPageTest, PagesOfLostRowsAreWrittenAgainWithoutTheirStripeHeader) {
+  Batch batch;
+  for (const auto& [volume_id, block_index] :
+       list_blocks({1, 0, kBatchBlocks * kBlocksPerChunk}, kBlocksPerChunk)) {
+    batch.writes.push_back({volume_id, block_index});
+  }
+  for (int round = 0; round < 8; ++round) commit_batch(batch);
+  const BlockPointer root = (store_->get_latest_map().*GetParam()).root.pointer;
+  damage_stripe_header(root);
+  damage_page(root);
+  store_->get_disk_manager().start_scrub();
+  run_background_work();
+  EXPECT_NE((store_->get_latest_map().*GetParam()).root.pointer, root);
+  reopen_store();
+  expect_no_loss();
+}
+
+INSTANTIATE_TEST_SUITE_P(Trees, CachedPageTest,
+                         testing::Values(&BlockMapState::ownership_tree,
+                                         &BlockMapState::location_tree,
+                                         &BlockMapState::dead_block_tree));
+
 using DetachedPageTest = DamageFixture;
 
 TEST_F(DetachedPageTest, VersionsThatAwaitTheReattachmentAreNoDefect) {

@@ -29,6 +29,40 @@ TEST_P(DiscardTest, IsRefusedWhileCheckpointsSucceed) {
   expect_no_loss();
 }
 
+TEST_P(DiscardTest, IsRefusedWhileCheckpointsFailForAnotherReason) {
+  damage_data_block(1, 5);
+  store_->get_disk_manager().start_scrub();
+  run_background_work();
+  disks_.get_options().write_failure_probability = 1;
+  std::optional<Status> status;
+  on_blocked_checkpoint_ = [&] {
+    disks_.get_options().write_failure_probability = 0;
+    status = store_->discard_unreadable_data();
+  };
+  commit_batch({.writes = {{1, 1000}}});
+  ASSERT_TRUE(status);
+  ASSERT_FALSE(*status);
+  EXPECT_THAT(status->error().message, testing::HasSubstr("not blocked by unreadable data"));
+  run_background_work();
+  restore_rows();
+  expect_no_loss();
+}
+
+TEST_P(DiscardTest, KeepsUnreadableSegmentsIfOnlyPartialBlocksAreTheObstacle) {
+  constexpr uint64_t kUnwrittenBlock = 1500;
+  damage_data_block(1, kUnwrittenBlock);
+  for (uint64_t index = 0; index <= kMaxPartialBlocks; ++index) damage_data_block(1, index * 100);
+  store_->get_disk_manager().start_scrub();
+  run_background_work();
+  for (uint64_t index = 0; index <= kMaxPartialBlocks; ++index) {
+    commit_batch({.writes = {{1, index * 100, 0b1}}});
+  }
+  EXPECT_THAT(obstacle_, testing::HasSubstr("partly overwritten"));
+  run_background_work();
+  restore_rows();
+  EXPECT_EQ(find_unreadable_sectors(1, kUnwrittenBlock), 0);
+}
+
 TEST_P(DiscardTest, FreesTheSegmentsThatLostBlocksKeepAllocated) {
   // Each round leaves a few blocks in each of its segments, and overwrites the others.
   constexpr uint64_t kStride = 16;

@@ -309,6 +309,7 @@ class SnapshotDeletionTest : public LogStoreFixture {
 };
 
 TEST_F(SnapshotDeletionTest, OldestSnapshotLeavesTheUnchangedEntriesInPlace) {
+  feature_level_ = kThirdFeatureLevel;  // The limit is for map pages and one copy of the manifest.
   const uint64_t initial_bytes = disks_.get_counters().written_bytes;
   commit_changes({.volume_operations = {{2, 0}}});
   const size_t checkpoint_count = 1 + finish_background_work();
@@ -326,6 +327,33 @@ TEST_F(SnapshotDeletionTest, SnapshotWithoutOwnChangesNeedsNoSweep) {
   commit_changes({.volume_operations = {{4, 0}}});
   EXPECT_TRUE(store_->is_reclaiming());
   expect_consistent_store();
+}
+
+using LayerLimitTest = LogStoreFixture;
+
+TEST_F(LayerLimitTest, MergedBatchesOfDeferredTrimsDoNotExhaustTheLayerIds) {
+  constexpr VolumeId kCloneCount = 8000;
+  constexpr uint64_t kRoundCount = 9;
+  constexpr uint64_t kTrimBlocks = 1024;
+  write_blocks(list_blocks(kSparseRange, kBlocksPerChunk));
+  write_blocks({{1, 0}, {1, kRoundCount * kTrimBlocks}});
+  Changes changes;
+  for (VolumeId clone_id = 2; clone_id < 2 + kCloneCount; ++clone_id) {
+    changes.volume_operations.push_back({clone_id, 1});
+  }
+  exhaust_reclaim_budget(changes);
+  for (uint64_t round = 0; round < kRoundCount; ++round) {
+    Changes& trims = changes.later_changes.emplace_back();
+    for (VolumeId clone_id = 2; clone_id < 2 + kCloneCount; ++clone_id) {
+      trims.zeroed_ranges.push_back({clone_id, round * kTrimBlocks, kTrimBlocks});
+    }
+  }
+  commit_changes(changes);
+  finish_background_work();
+  EXPECT_EQ(store_->get_volume_used_bytes(1), 2 * kBlockSize);
+  EXPECT_EQ(store_->get_volume_used_bytes(1 + kCloneCount), kBlockSize);
+  EXPECT_TRUE(read_range({2, 0, 1}) == Bytes(kBlockSize));
+  EXPECT_THAT(bed_.run_task(store_->verify_contents()), testing::IsEmpty());
 }
 
 }  // namespace

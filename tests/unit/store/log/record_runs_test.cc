@@ -202,6 +202,53 @@ TEST_F(RunRedundancyTest, RunsSurviveCheckpointsThatAreRolledBack) {
   expect_consistent_store();
 }
 
+TEST_F(RecordRunsTest, StoreOpensWithAnyOneDamagedBlockAndWithoutAShelf) {
+  while (metadata_pages_.size() < 12) metadata_pages_.push_back(make_page());
+  add_snapshots(2, 2);
+  disks_.set_shelf_available(0, false);
+  for (const DiskAddress disk : disks_.list_shelf_disks(1)) {
+    const MemoryDiskArray::DiskImage image = disks_.get_disk_image(disk);
+    for (const auto& entry : image) {
+      disks_.corrupt_block(disk, entry.first);
+      ASSERT_NO_FATAL_FAILURE(reopen_store());
+      const Result<Bytes> metadata = bed_.run_task(store_->read_metadata());
+      ASSERT_TRUE(metadata) << metadata.error().message;
+      EXPECT_GT(metadata->size(), metadata_pages_.size() * kPageSize);
+      disks_.set_disk_image(disk, image);
+    }
+  }
+}
+
+TEST_F(RecordRunsTest, BlobsHaveCopiesFromFeatureLevel4) {
+  for (const FeatureLevel level : {kThirdFeatureLevel, kFourthFeatureLevel}) {
+    feature_level_ = level;
+    add_pages();
+    add_snapshots(2, 2);
+    const auto checkpoint = store_->pin_latest_checkpoint();
+    std::vector<Blob> blobs = list_blobs(checkpoint->metadata_runs);
+    std::ranges::copy(list_blobs(checkpoint->family_runs), std::back_inserter(blobs));
+    blobs.push_back(checkpoint->manifest);
+    for (const Blob& blob : blobs) {
+      EXPECT_EQ(blob.copy_pointers.size(), level == kFourthFeatureLevel ? blob.pointers.size() : 0);
+    }
+  }
+  expect_consistent_store();
+}
+
+TEST_F(RecordRunsTest, FullPoolWithLargeMetadataKeepsWritingCheckpoints) {
+  feature_level_ = kThirdFeatureLevel;
+  while (metadata_pages_.size() < 2 * kPageCount) metadata_pages_.push_back(make_page());
+  const BlockRange range{1, 0, kCapacityBlocks};
+  write_blocks(list_blocks(range));
+  overwrite_randomly(range, 20);
+  feature_level_ = kFourthFeatureLevel;
+  for (int round = 0; round < 3; ++round) {
+    reopen_store();
+    overwrite_randomly(range, 20);
+  }
+  expect_consistent_store();
+}
+
 TEST_F(RecordRunsTest, FormatVersion3StartsWithFeatureLevel3) {
   feature_level_ = kMinMirrorFeatureLevel;
   add_pages();
