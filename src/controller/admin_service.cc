@@ -143,7 +143,7 @@ Task<> AdminService::wait_for_host_paths() {
   const TimePoint deadline = clock_.get_time() + detection.host_timeout;
   router_.update_paths();
   const auto is_only_obstacle = [this] {
-    return router_.is_serving() && is_in_sync(coordinator_.get_record()) &&
+    return router_.is_owner() && is_in_sync(coordinator_.get_record()) &&
            !router_.get_paths().list_hosts_without_partner().empty();
   };
   while (clock_.get_time() < deadline && is_only_obstacle()) {
@@ -158,7 +158,7 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
     case proto::AdminRequest::kGetEvents:
       break;
     case proto::AdminRequest::kGetActivity:
-      if (!router_.is_serving()) {
+      if (!router_.is_owner()) {
         status = make_error(ErrorCode::kNotOwner, "this controller does not serve the pool");
       }
       break;

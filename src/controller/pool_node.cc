@@ -36,6 +36,7 @@ class Services {
                        if (!is_error) activity_.record_reply(context, now);
                      },
                  .find_partner_status = [this] { return find_partner_status(); },
+                 .has_shelf_majority = [this] { return coordinator_.has_shelf_majority(); },
                  .get_record = std::bind_front(&Coordinator::get_record, &coordinator_)}),
         hosts_(runtime, options.pool, router_),
         nvme_target_(runtime, options.pool, options.controller_index, router_, events_.get()),

@@ -51,6 +51,9 @@ class FrontEnd {
   // Unanswered requests get no reply. If is_handover, none of them has been journaled. Otherwise
   // their outcome is unknown.
   virtual void handle_serving_stop(bool is_handover) = 0;
+  // PoolPort::is_isolated() has changed while the pool is served. Unanswered requests still get
+  // their replies if the isolation ends in the same epoch.
+  virtual void handle_isolation_change() {}
   // The host has connected to the partner of this serving controller, and never to this one.
   virtual void handle_host_arrival(CredentialId /*credential_id*/) {}
   // The host has closed all its paths to the pool on purpose. See PoolPort::report_disconnect().

@@ -31,6 +31,7 @@ inline uint64_t get_request_bytes(const HostRequest& request) {
       return kRequestOverheadBytes + (3 * uint64_t{request.length}) + (2 * kBlockSize);
     case HostOpcode::kZero:
     case HostOpcode::kKeepalive:
+    case HostOpcode::kConfirmState:
       return kRequestOverheadBytes;
     case HostOpcode::kMapAllocation:
       return kRequestOverheadBytes + (kMaxExtentListBytes * request.length / kMaxMapSize);

@@ -55,7 +55,14 @@ class PoolPort {
                                                        RequestChannel::ReplyCallback on_reply) = 0;
   virtual MemoryBudget& get_memory_budget() = 0;
 
+  // False for an isolated owner.
   [[nodiscard]] virtual bool is_serving() const = 0;
+  // True if this owner has reached neither a shelf majority nor its partner for
+  // detection.shelf_timeout. It can complete no request, and cannot learn of a takeover.
+  [[nodiscard]] virtual bool is_isolated() const = 0;
+  // False if the partner may have changed volumes or mappings without this controller's knowledge.
+  // On the owner, only HostOpcode::kConfirmState proves the opposite.
+  [[nodiscard]] virtual bool is_view_current() const = 0;
   // As of the partner's last heartbeat. False if it is down or silent.
   [[nodiscard]] virtual bool is_partner_serving() const = 0;
   // As of the last mailbox record that this controller has seen.

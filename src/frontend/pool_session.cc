@@ -125,6 +125,7 @@ void PoolSession::handle_reply(const HostRequest& request, const Result<ByteSpan
 }
 
 void PoolSession::abort_requests() {
+  cancel_requests();  // An isolated owner still has them.
   const Result<ByteSpan> result = make_error(ErrorCode::kNotOwner, "the epoch has ended");
   for (auto& [sequence_number, request] : pending_requests_) request.on_reply(result);
 }

@@ -60,7 +60,7 @@ class RequestRouter::Channel final : public RequestChannel {
 
   void cancel_requests() override {
     has_cancelled_ = true;
-    if (router_.is_serving()) router_.server_->cancel_requests(id_);
+    if (router_.is_owner()) router_.server_->cancel_requests(id_);
   }
 
   void deliver_reply(const RequestContext& context, const Result<ByteSpan>& result,
@@ -111,6 +111,7 @@ RequestRouter::RequestRouter(Clock& clock, const PoolLocator& pool, TargetDirect
       paths_(clock),
       tick_timer_(clock, pool.get_settings().detection.heartbeat_interval, [this] {
         publish_target_uuid();
+        update_isolation();
         update_paths();
         deliver_events();
       }) {}
@@ -134,6 +135,18 @@ void RequestRouter::update_paths() {
       &FrontEnd::handle_host_departure);
   if (is_serving())
     notify_front_ends(paths_.take_arrived_clients(), &FrontEnd::handle_host_arrival);
+}
+
+void RequestRouter::update_isolation() {
+  const Settings::Detection& detection = pool_.get_settings().detection;
+  isolation_timer_.add_tick(detection.heartbeat_interval);
+  if (!is_owner() || callbacks_.has_shelf_majority() ||
+      callbacks_.find_partner_status() != nullptr) {
+    isolation_timer_.record_activity();
+  }
+  const bool is_isolated = isolation_timer_.has_exceeded(detection.shelf_timeout);
+  if (std::exchange(is_isolated_, is_isolated) == is_isolated) return;
+  for (FrontEnd* front_end : front_ends_) front_end->handle_isolation_change();
 }
 
 void RequestRouter::publish_target_uuid() {
@@ -219,6 +232,8 @@ void RequestRouter::start_serving(PoolServer& server,
 
 void RequestRouter::stop_serving(bool is_handover) {
   server_ = nullptr;
+  is_isolated_ = false;
+  isolation_timer_.record_activity();
   budget_.drop_requests();
   if (!is_handover) set_pool_state(nullptr);
   for (FrontEnd* front_end : front_ends_) front_end->handle_serving_stop(is_handover);

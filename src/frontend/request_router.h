@@ -18,6 +18,7 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
     Callback<const RequestContext&, bool /*is_error*/> on_reply;
     // Returns null if the partner is down or silent.
     std::function<const proto::PeerStatus*()> find_partner_status;
+    std::function<bool()> has_shelf_majority;
     std::function<const proto::MailboxRecord&()> get_record;
   };
 
@@ -27,6 +28,8 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   void add_front_end(FrontEnd& front_end) { front_ends_.push_back(&front_end); }
   // Call before the pool is destroyed while it is served. It tells the front ends nothing.
   void detach_pool() { server_ = nullptr; }
+  // True from start_serving() to stop_serving().
+  [[nodiscard]] bool is_owner() const { return server_ != nullptr; }
   // Also runs every detection.heartbeat_interval.
   void update_paths();
   // Returns null while this controller's copy of the pool's state may be out of date.
@@ -35,7 +38,12 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   std::unique_ptr<RequestChannel> open_channel(const Principal& principal, HostKind host_kind,
                                                RequestChannel::ReplyCallback on_reply) override;
   MemoryBudget& get_memory_budget() override { return budget_; }
-  [[nodiscard]] bool is_serving() const override { return server_ != nullptr; }
+  [[nodiscard]] bool is_serving() const override { return is_owner() && !is_isolated_; }
+  [[nodiscard]] bool is_isolated() const override { return is_isolated_; }
+  [[nodiscard]] bool is_view_current() const override {
+    return state_ != nullptr &&
+           (is_owner() ? !is_isolated_ : callbacks_.find_partner_status() != nullptr);
+  }
   [[nodiscard]] bool is_partner_serving() const override {
     const proto::PeerStatus* partner = callbacks_.find_partner_status();
     return partner != nullptr && partner->role() == proto::PeerStatus::ROLE_SERVING;
@@ -75,6 +83,7 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   class Channel;
 
   void publish_target_uuid();
+  void update_isolation();
 
   const Clock& clock_;
   PoolLocator pool_;
@@ -86,6 +95,8 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   absl::flat_hash_map<uint64_t, Channel*> channels_;  // By RequestContext::connection_id.
   uint64_t last_channel_id_ = 0;
   PoolServer* server_ = nullptr;
+  InactivityTimer isolation_timer_;
+  bool is_isolated_ = false;
   const PoolState* state_ = nullptr;
   std::shared_ptr<const AccessView> access_view_;
   uint64_t access_view_version_ = 0;

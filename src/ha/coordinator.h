@@ -33,6 +33,10 @@ class Coordinator {
   // The newest record that this controller has read or written.
   // The newest that this controller has seen. Its epoch is 0 if there is none.
   [[nodiscard]] const proto::MailboxRecord& get_record() const;
+  // False unless this controller serves the pool.
+  [[nodiscard]] bool has_shelf_majority() const {
+    return is_serving() && ownership_->get_mailbox().get_reservation().has_voting_majority();
+  }
   void add_mirror_connection(std::unique_ptr<Connection> connection);
   [[nodiscard]] JournalReadService& get_journal_reads() { return journal_reads_; }
 

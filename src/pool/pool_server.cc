@@ -118,6 +118,8 @@ Status PoolServer::validate_request(const HostRequest& request, ByteSpan payload
         return payload.size() <= kMaxTransferSize;
       case HostOpcode::kClearTaskSets:
         return payload.size() == sizeof(TaskSetRequest);
+      case HostOpcode::kConfirmState:
+        return payload.empty();
     }
     return false;
   }();
@@ -155,6 +157,9 @@ bool PoolServer::handle_request(const RequestContext& context, RequestPayload pa
       break;
     case HostOpcode::kBindConnection:
       sessions_.bind_connection(context, payload.get_bytes());
+      break;
+    case HostOpcode::kConfirmState:
+      replies_.send_read_reply(context, ByteSpan(), state_.get_read_barrier_offset());
       break;
     case HostOpcode::kKeepalive:  // The front end has put the peer's address in the payload.
       arbiter_.record_peer_address(context.request.client_id, view_as_text(payload.get_bytes()));

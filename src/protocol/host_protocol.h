@@ -42,6 +42,9 @@ enum class HostOpcode : uint32_t {
   kChangePersistentReservation = 42,
   // The payload is a TaskSetRequest. Only for the partner. A front end executes it, not the pool.
   kClearTaskSets = 43,
+  // Has no payload, and needs no session. Its empty reply proves that the volumes and mappings that
+  // the owner had at its arrival are committed, and that no later epoch had begun.
+  kConfirmState = 44,
 };
 
 constexpr bool is_persistent_reservation_request(HostOpcode opcode) {

@@ -101,10 +101,15 @@ void Target::handle_serving_stop(bool is_handover) {
   notifier_.handle_serving_stop();
   port_.update_access_state();
   for (auto& [credential_id, host] : hosts_) {
-    if (!is_handover) close_sessions(host, "this controller lost the pool");
+    if (!is_handover) close_sessions(host, "this controller lost the pool, or is isolated");
     if (const auto session = std::exchange(host.pool_session, nullptr)) session->abort_requests();
     for (Session* session : host.sessions) session->handle_pool_session_change();
   }
+}
+
+void Target::handle_isolation_change() {
+  portal_.port.is_isolated() ? handle_serving_stop(/*is_handover=*/false)
+                             : handle_serving_start({});
 }
 
 void Target::handle_host_arrival(CredentialId credential_id) {
@@ -166,7 +171,7 @@ void Target::destroy_closed_peers() {
 LoginStatus Target::admit_session(uint64_t peer_id, const SessionIdentity& identity) {
   if (identity.is_discovery) return LoginStatus::kSuccess;
   update_view();
-  if (!view_) return LoginStatus::kServiceUnavailable;
+  if (!view_ || portal_.port.is_isolated()) return LoginStatus::kServiceUnavailable;
   const HostView* host_view = find_session_host(*view_, identity);
   if (host_view == nullptr) return LoginStatus::kAuthorizationFailure;
   const proto::HostRecord& record = host_view->record;

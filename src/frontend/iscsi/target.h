@@ -20,6 +20,7 @@ class Target final : public FrontEnd {
   [[nodiscard]] std::vector<HostPath> list_paths() const override;
   void handle_serving_start(const proto::OwnerAnnouncement& announcement) override;
   void handle_serving_stop(bool is_handover) override;
+  void handle_isolation_change() override;
   void handle_host_arrival(CredentialId credential_id) override;
   void handle_host_departure(CredentialId credential_id) override;
   void handle_persistent_reservation_event(const PersistentReservationEvent& event) override {

@@ -27,6 +27,11 @@ Response access_temperature_threshold(const Command& command) {
   return {.result = selector == kUnderTemperatureSelector ? 0U : kWarningTemperatureKelvin};
 }
 
+bool is_identify_namespace(const Command& command) {
+  return command.opcode == Opcode::kIdentify &&
+         static_cast<IdentifyType>(command.dword10) == IdentifyType::kNamespace;
+}
+
 }  // namespace
 
 void AdminQueue::handle_command(const Command& command) {
@@ -36,35 +41,79 @@ void AdminQueue::handle_command(const Command& command) {
     send_pending_event();
     return;
   }
-  const Response response = execute_command(command);
+  Response response = execute_command(command);
   if (!response.data.empty() && response.data.size() != command.data_length) {
     connection_.send_response(command.id, StatusCode::kInvalidDataLength);
+  } else if (!response.data.empty() && is_identify_namespace(command) &&
+             subsystem_.port.is_serving()) {
+    hold_page(command, std::move(response.data));
   } else {
     connection_.send_response(command.id, response.status, response.data, response.result);
   }
 }
 
+// Like a read, the page must neither come from a former owner nor show an uncommitted change.
+void AdminQueue::hold_page(const Command& command, Bytes data) {
+  if (!confirmation_channel_) {
+    confirmation_channel_ = subsystem_.port.open_channel(
+        Principal(), HostKind::kStock,
+        [this](const HostRequest& request, const Result<ByteSpan>& result, Lsn /*committed_lsn*/) {
+          release_page(request.sequence_number, result.has_value());
+        });
+  }
+  const uint64_t sequence_number = confirmation_count_++;
+  unconfirmed_pages_[sequence_number] = {.command = command, .data = std::move(data)};
+  confirmation_channel_->submit_request(
+      {.sequence_number = sequence_number, .opcode = HostOpcode::kConfirmState}, ByteSpan());
+}
+
+void AdminQueue::release_page(uint64_t sequence_number, bool is_confirmed) {
+  const auto entry = unconfirmed_pages_.extract(sequence_number);
+  if (entry.empty()) return;
+  const auto& [command, data] = entry.mapped();
+  if (is_confirmed) {
+    connection_.send_response(command.id, StatusCode::kSuccess, data);
+  } else {
+    if (namespaces_.contains(command.namespace_id)) unidentified_ids_.insert(command.namespace_id);
+    connection_.send_response(command.id, StatusCode::kInternalPathError);
+  }
+  connection_.get_account().update_output();
+}
+
+void AdminQueue::release_unconfirmed_pages(bool is_confirmed) {
+  while (!unconfirmed_pages_.empty()) release_page(unconfirmed_pages_.begin()->first, is_confirmed);
+}
+
+void AdminQueue::report_unidentified_namespaces() {
+  if (unidentified_ids_.empty() || !subsystem_.port.is_view_current()) return;
+  report_changed_namespaces(std::exchange(unidentified_ids_, {}));
+}
+
 bool AdminQueue::set_namespaces(const SharedMappedVolumes& volumes) {
   if (max_namespace_count_ != 0 && volumes->size() > max_namespace_count_) return false;
-  if (std::exchange(volumes_, volumes) == volumes && unidentified_ids_.empty()) return true;
+  if (std::exchange(volumes_, volumes) == volumes) return true;
   NamespaceMap namespaces;
   for (const auto& [volume_id, volume] : *volumes) {
     namespaces.emplace_hint(namespaces.end(), get_namespace_id(volume_id, subsystem_.id_offset),
                             volume);
   }
-  if (unidentified_ids_.empty() && namespaces == namespaces_) return true;
-  std::set<uint32_t> changed_ids = std::exchange(unidentified_ids_, {});
+  if (namespaces == namespaces_) return true;
+  std::set<uint32_t> changed_ids;
   for (const auto& [namespace_id, volume] : namespaces) {
     const auto previous = namespaces_.extract(namespace_id);
     if (!previous || previous.mapped() != volume) changed_ids.insert(namespace_id);
   }
   for (const auto& [namespace_id, volume] : namespaces_) changed_ids.insert(namespace_id);
   namespaces_ = std::move(namespaces);
-  if (changed_ids.empty() || !is_enabled()) return true;
+  report_changed_namespaces(std::move(changed_ids));
+  return true;
+}
+
+void AdminQueue::report_changed_namespaces(std::set<uint32_t> changed_ids) {
+  if (changed_ids.empty() || !is_enabled()) return;
   // The log page cannot list that many anyway.
   if (changed_ids_.size() < kMaxMappedVolumeCount) changed_ids_.merge(changed_ids);
   report_event(kNamespaceEvent);
-  return true;
 }
 
 void AdminQueue::set_ana_state(AnaState state, bool must_report) {
@@ -166,6 +215,9 @@ Response AdminQueue::set_property(const Command& command) {
 
 void AdminQueue::reset_controller() {
   if (std::exchange(event_command_id_, std::nullopt)) connection_.discard_command();
+  for (size_t count = std::exchange(unconfirmed_pages_, {}).size(); count > 0; --count) {
+    connection_.discard_command();
+  }
   configuration_ &= ~kShutdownRequestMask;
   io_queue_count_ = 0;
   has_read_ana_log_ = false;
@@ -193,7 +245,7 @@ Response AdminQueue::get_identify_page(const Command& command) {
         return {.status = StatusCode::kInvalidNamespace};
       }
       // Linux applies the size that any path reports, so an old one would shrink the device.
-      if (volume != nullptr && !subsystem_.hosts) {
+      if (volume != nullptr && !subsystem_.port.is_view_current()) {
         unidentified_ids_.insert(namespace_id);
         return {.status = StatusCode::kInternalPathError};
       }

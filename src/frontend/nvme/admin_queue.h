@@ -32,6 +32,10 @@ class AdminQueue {
   [[nodiscard]] bool set_namespaces(const SharedMappedVolumes& volumes);
   // Reports the change if must_report, or if the host has read an earlier state.
   void set_ana_state(AnaState state, bool must_report);
+  // Makes the host repeat each Identify that was refused, once it can succeed.
+  void report_unidentified_namespaces();
+  // Completes the Identify commands that await HostOpcode::kConfirmState.
+  void release_unconfirmed_pages(bool is_confirmed);
   // Reports entries that the host has not read.
   void update_discovery_log();
   void report_reservation_event(uint32_t namespace_id, PersistentReservationEvent::Kind kind);
@@ -60,6 +64,14 @@ class AdminQueue {
  private:
   static constexpr uint32_t kShutdownRequestMask = 3U << 14U;
 
+  struct UnconfirmedPage {
+    Command command;
+    Bytes data;
+  };
+
+  void hold_page(const Command& command, Bytes data);
+  void release_page(uint64_t sequence_number, bool is_confirmed);
+  void report_changed_namespaces(std::set<uint32_t> changed_ids);
   Response execute_command(const Command& command);
   [[nodiscard]] Response get_property(const Command& command) const;
   Response set_property(const Command& command);
@@ -90,6 +102,9 @@ class AdminQueue {
   uint32_t max_namespace_count_ = 0;  // MNAN, once the host has read it.
   std::set<uint32_t> changed_ids_;
   std::set<uint32_t> unidentified_ids_;  // Identify was refused for these.
+  std::unique_ptr<RequestChannel> confirmation_channel_;
+  std::map<uint64_t, UnconfirmedPage> unconfirmed_pages_;  // By sequence number.
+  uint64_t confirmation_count_ = 0;
   ReservationLog reservation_log_;
   std::optional<uint16_t> event_command_id_;
   // Unions of Event::mask.

@@ -60,6 +60,8 @@ Association::Association(Subsystem& subsystem, const HostView* host, Initiator i
   if (host == nullptr) return;
   host_ = get_host_identity(*host);
   credential_ids_ = list_valid_credentials(host->record);
+  // Subsystem::hosts can be null by the end of the authentication.
+  std::ignore = admin_.set_namespaces(host->volumes);
 }
 
 void Association::attach_queue(Queue& queue) {
@@ -270,8 +272,17 @@ void Association::deactivate() {
   release_unused_session();
 }
 
-void Association::handle_serving_stop() {
-  if (admin_.get_ana_state() == AnaState::kOptimized) set_ana_state(AnaState::kNonOptimized);
+// After a handover, every journaled request has been answered, so the others had no effect and the
+// host can retry them. Otherwise their outcome is unknown, which no completion can express. An
+// association that has submitted none stays, because Linux ignores a close while it connects.
+void Association::handle_serving_stop(bool is_handover) {
+  if (!is_handover && session_ && session_->can_submit()) {
+    close("this controller lost the pool, or is isolated");
+  }
+  admin_.release_unconfirmed_pages(/*is_confirmed=*/is_handover);
+  if (admin_.get_ana_state() == AnaState::kOptimized) {
+    set_ana_state(is_handover ? AnaState::kNonOptimized : AnaState::kInaccessible);
+  }
   if (const auto session = std::exchange(session_, nullptr)) session->abort_requests();
 }
 
@@ -358,7 +369,7 @@ void Association::handle_tick(Duration interval) {
   inactivity_.add_tick(interval);
   ana_state_age_.add_tick(interval);
   check_timeouts();
-  if (!host_) admin_.update_discovery_log();
+  host_ ? admin_.report_unidentified_namespaces() : admin_.update_discovery_log();
   if (admin_.get_ana_state() == AnaState::kNonOptimized &&
       ana_state_age_.has_exceeded(kRedirectionPeriod)) {
     update_ana_state();

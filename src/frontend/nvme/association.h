@@ -64,8 +64,7 @@ class Association {
   void close_io_queue(Queue& queue);
 
   void handle_serving_start() { update_ana_state(); }
-  // Unless it is a handover, close the association first.
-  void handle_serving_stop();
+  void handle_serving_stop(bool is_handover);
   // Subsystem::hosts has changed.
   void handle_view_change();
   void handle_tick(Duration interval);

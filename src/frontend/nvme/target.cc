@@ -94,14 +94,18 @@ void Target::handle_serving_start(const proto::OwnerAnnouncement& /*announcement
   }
 }
 
-// After a handover, every journaled request has been answered, so the others had no effect and the
-// host can retry them. Otherwise their outcome is unknown, which no completion can express.
 void Target::handle_serving_stop(bool is_handover) {
   notification_sessions_.clear();
   for (auto& [id, association] : associations_.get_associations()) {
-    if (!is_handover && association.get_host()) association.close("this controller lost the pool");
-    association.handle_serving_stop();
+    association.handle_serving_stop(is_handover);
   }
+}
+
+// An isolated owner still accepts associations, which are inaccessible. Linux would delete a path
+// that it cannot connect for ctrl_loss_tmo, and fail all I/O with the last one.
+void Target::handle_isolation_change() {
+  subsystem_.port.is_isolated() ? handle_serving_stop(/*is_handover=*/false)
+                                : handle_serving_start({});
 }
 
 void Target::handle_host_arrival(CredentialId credential_id) {

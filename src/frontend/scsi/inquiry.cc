@@ -121,7 +121,7 @@ void answer_inquiry(Task& task, LogicalUnit& unit, ByteSpan /*data*/) {
     return;
   }
   if (unit.volume_id == 0) data->set_field(0, 1, kAbsentDeviceType);
-  task.complete(*data, cdb.get_field(3, 2));
+  task.complete_after_confirmation(*data, cdb.get_field(3, 2));
 }
 
 }  // namespace pairstore::scsi

@@ -68,7 +68,8 @@ void report_luns(Task& task, LogicalUnit& /*unit*/, ByteSpan /*data*/) {
       list.append_field(8, encode_lun(lun));
   }
   task.get_nexus().clear_unit_attention(SenseCode::kReportedLunsChanged);
-  task.complete(list.set_field(0, 4, list.get_bytes().size() - 8), cdb.get_field(6, 4));
+  task.complete_after_confirmation(list.set_field(0, 4, list.get_bytes().size() - 8),
+                                   cdb.get_field(6, 4));
 }
 
 void report_port_groups(Task& task, LogicalUnit& /*unit*/, ByteSpan /*data*/) {
@@ -167,13 +168,13 @@ void read_capacity(Task& task, LogicalUnit& unit, ByteSpan /*data*/) {
   DataBuilder data;
   if (task.get_cdb().get_size() == 10) {
     data.append_field(4, std::min<uint64_t>(last_sector, UINT32_MAX)).append_field(4, kSectorSize);
-    task.complete({.data = data.get_bytes()});
+    task.complete_after_confirmation(data, data.get_bytes().size());
     return;
   }
   data.append_field(8, last_sector).append_field(4, kSectorSize);
   data.set_field(13, 1, std::countr_zero(kSectorsPerBlock));
   data.set_field(14, 1, 0xc0).set_field(31, 1, 0);  // LBPME and LBPRZ.
-  task.complete(data, task.get_cdb().get_field(10, 4));
+  task.complete_after_confirmation(data, task.get_cdb().get_field(10, 4));
 }
 
 // The lists are empty, in whichever format is asked for.

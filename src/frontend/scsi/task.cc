@@ -18,6 +18,21 @@ void Task::complete(const DataBuilder& data, uint64_t allocation_length) {
   complete({.data = bytes.first(std::min<uint64_t>(bytes.size(), allocation_length))});
 }
 
+void Task::complete_after_confirmation(const DataBuilder& data, uint64_t allocation_length) {
+  if (nexus_.port_.get_access_state() != AccessState::kOptimized) {
+    complete(data, allocation_length);
+    return;
+  }
+  const ByteSpan bytes = data.get_bytes();
+  retain_data(copy_bytes(bytes.first(std::min<uint64_t>(bytes.size(), allocation_length))));
+  nexus_.transport_.submit_request(
+      {.opcode = HostOpcode::kConfirmState}, {}, [this](const Result<ByteSpan>& result) {
+        // A nexus outlasts only an epoch that ends in a handover, which commits the whole journal.
+        const bool is_confirmed = result || result.error().code == ErrorCode::kNotOwner;
+        complete(is_confirmed ? Response{.data = data_} : translate_error(result.error()));
+      });
+}
+
 void Task::submit_request(HostRequest request, ByteSpan payload) {
   nexus_.transport_.submit_request(
       address_request(request), payload, [this](const Result<ByteSpan>& result) {

@@ -55,6 +55,9 @@ class Task {
   void complete(const Response& response = {});
   void complete(SenseCode code) { complete(make_sense_response(code)); }
   void complete(const DataBuilder& data, uint64_t allocation_length);
+  // For data that identifies a volume or states its size. On the owner, the response waits until no
+  // takeover can have changed that, or can still undo it.
+  void complete_after_confirmation(const DataBuilder& data, uint64_t allocation_length);
 
   // Sends request for the task's volume to the pool. Its reply becomes the task's data.
   void submit_request(HostRequest request, ByteSpan payload = {});

@@ -7,6 +7,7 @@ Status check_sender(const PoolState& state, const RequestContext& context) {
   switch (request.opcode) {
     case HostOpcode::kOpenSession:
     case HostOpcode::kQuery:
+    case HostOpcode::kConfirmState:
       return state.get_access().check_credential(context.credential_id);
     case HostOpcode::kRead:
     case HostOpcode::kWrite:

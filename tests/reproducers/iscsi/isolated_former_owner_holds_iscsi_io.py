@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A former owner that only its hosts can reach holds their I/O without a bound.
 
 Promise: during a takeover, requests stall for at most 15 s or are refused as retryable.

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """The owner reports a LUN before its mapping is committed, and a takeover gives that LUN to another
 volume.
 
@@ -100,7 +99,10 @@ def map_volumes_through_fault(pair, cluster, is_control):
             concurrent.futures.wait(commands)
         pair.network.isolate_owner()
         is_isolated.set()
-    devices = scan_luns(owner_session)
+    try:
+        devices = scan_luns(owner_session)
+    except ConnectionError:  # The former owner has closed the session in place of an answer.
+        devices = {}
     iscsi_support.wait_until(
         lambda: cluster.run(
             "volume", "map", f"volume{VOLUME_COUNT - 1}", host.name, check=False

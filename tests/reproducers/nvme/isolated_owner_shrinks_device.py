@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """An isolated former owner reports an old size, and Linux shrinks the device.
 
 The owner loses its cluster network (shelves and pair link), while its separate NVMe/TCP network

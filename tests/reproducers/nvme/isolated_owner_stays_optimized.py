@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """An isolated former owner stays optimized, and stalls Linux for 30 s.
 
 The owner loses its cluster network (shelves and pair link), while its separate NVMe/TCP network

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A path that reconnects to a resumed partner is told that it has no namespaces.
 
 The partner is frozen until its mirror is stale, and a host with DH-HMAC-CHAP reconnects to it

@@ -102,6 +102,16 @@ void SimulatedCluster::set_pair_link_cut(bool is_cut) {
                                        is_cut, NetworkPlane::kPairLink);
 }
 
+void SimulatedCluster::set_controller_isolated(size_t controller_index, bool is_isolated) {
+  const Machine& machine = controllers_[controller_index].get_machine();
+  set_pair_link_cut(is_isolated);
+  world_.get_network().set_two_way_cut(machine, controllers_[1 - controller_index].get_machine(),
+                                       is_isolated);
+  for (SimulatedShelf& shelf : shelves_) {
+    world_.get_network().set_two_way_cut(machine, shelf.get_machine(), is_isolated);
+  }
+}
+
 std::optional<size_t> SimulatedCluster::find_owner() const {
   std::optional<size_t> owner_index;
   Epoch highest_epoch = 0;

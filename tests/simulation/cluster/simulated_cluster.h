@@ -51,6 +51,8 @@ class SimulatedCluster {
   Task<Status> take_over_from_disk_log(size_t controller_index);
   Task<Status> accept_data_loss(size_t controller_index);
   void set_pair_link_cut(bool is_cut);
+  // Cuts the controller off from its partner and the shelves, but not from hosts.
+  void set_controller_isolated(size_t controller_index, bool is_isolated);
   // Requires that no controller is running.
   void set_journal_sync(bool is_enabled) { config_.settings.journal.sync = is_enabled; }
 

@@ -77,6 +77,40 @@ TEST_F(IscsiFailoverTest, PartnerServesAcknowledgedWritesAfterACrash) {
   EXPECT_EQ(write_block(partner_, 'b'), StatusCode::kGood);
 }
 
+TEST_F(IscsiFailoverTest, IsolatedOwnerClosesItsSessionsAndAcceptsNoLogin) {
+  ASSERT_EQ(write_block(home_, '0'), StatusCode::kGood);
+  cluster_.set_controller_isolated(0, true);
+  submit_write(home_, '1');
+  ASSERT_TRUE(wait_until_closed(home_, seconds(6)));
+  EXPECT_EQ(connect(0)->log_in(make_options()), LoginStatus::kServiceUnavailable);
+  retry_and_overwrite(partner_);
+  cluster_.set_controller_isolated(0, false);
+  world_.run_for(seconds(10));
+  EXPECT_EQ(read_block_natively(), '2');
+}
+
+TEST_F(IscsiFailoverTest, IsolatedOwnerResumesIfNoPartnerHasTakenThePool) {
+  cluster_.get_controller(1).get_process().freeze();
+  cluster_.set_controller_isolated(0, true);
+  submit_write(home_, '1');
+  ASSERT_TRUE(wait_until_closed(home_, seconds(6)));
+  cluster_.set_controller_isolated(0, false);
+  world_.run_for(seconds(5));
+  retry_and_overwrite(log_in(0));
+  EXPECT_EQ(read_block_natively(), '2');
+}
+
+TEST_F(IscsiFailoverTest, OwnerDescribesNoUnitWithoutProofOfOwnership) {
+  ASSERT_EQ(write_block(home_, '0'), StatusCode::kGood);
+  cluster_.set_controller_isolated(0, true);
+  std::vector<uint32_t> tags;
+  // REPORT LUNS, INQUIRY of the serial number, and READ CAPACITY.
+  for (const char* cdb : {"a0000000000000000100", "1201800100", "25"}) {
+    tags.push_back(home_->submit_command({.cdb = cdb, .read_size = 256}));
+  }
+  for (const uint32_t tag : tags) EXPECT_EQ(wait_for_result(home_, tag).status, kConnectionClosed);
+}
+
 TEST_F(IscsiFailoverTest, APortThatKnowsNoOwnerTransitionsAndSparesTheOtherGroup) {
   cluster_.set_pair_link_cut(true);
   world_.run_for(seconds(10));

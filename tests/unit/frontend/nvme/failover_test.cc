@@ -229,6 +229,54 @@ TEST_F(NvmeFailoverTest, StaleMirrorReportsNoSizeAndAcceptsNoHost) {
   EXPECT_EQ(execute_command(*partner_.admin, identify).status, kSuccess);
 }
 
+TEST_F(NvmeFailoverTest, IsolatedOwnerReleasesItsCommandsAndIsInaccessible) {
+  ASSERT_EQ(write_block(home_, '0'), kSuccess);
+  cluster_.set_controller_isolated(0, true);
+  submit_write(home_, '1');
+  ASSERT_TRUE(wait_until_closed(*home_.io, seconds(6)));
+  acknowledge_event(partner_, kAnaEvent);
+  retry_and_overwrite(partner_);
+
+  const Path reconnected = connect_path(0);
+  EXPECT_EQ(read_ana_state(reconnected), AnaState::kInaccessible);
+  EXPECT_EQ(write_block(reconnected, 'x'), kAnaInaccessible);
+  cluster_.set_controller_isolated(0, false);
+  expect_later_write_remains();
+  EXPECT_FALSE(reconnected.admin->is_closed());
+}
+
+TEST_F(NvmeFailoverTest, IsolatedOwnerResumesIfNoPartnerHasTakenThePool) {
+  cluster_.get_controller(1).get_process().freeze();
+  cluster_.set_controller_isolated(0, true);
+  submit_write(home_, '1');
+  ASSERT_TRUE(wait_until_closed(*home_.io, seconds(6)));
+  Path reconnected = connect_path(0);
+  EXPECT_EQ(write_block(reconnected, '1'), kAnaInaccessible);
+
+  cluster_.set_controller_isolated(0, false);
+  wait_for_ana_state(reconnected, AnaState::kOptimized);
+  retry_and_overwrite(reconnected);
+  expect_later_write_remains();
+}
+
+TEST_F(NvmeFailoverTest, FormerOwnerReportsNoSizeBeforeItNoticesItsIsolation) {
+  const Capsule identify = make_identify(IdentifyType::kNamespace, kVolumeId);
+  ASSERT_EQ(write_block(home_, '0'), kSuccess);
+  cluster_.set_controller_isolated(0, true);
+  EXPECT_EQ(execute_command(*home_.admin, identify).status, kConnectionClosed);
+  EXPECT_EQ(execute_command(*connect_path(0).admin, identify).status, kInternalPathError);
+}
+
+TEST_F(NvmeFailoverTest, AssociationThatConnectsToAFormerOwnerStaysOpen) {
+  home_ = {};
+  world_.run_for(seconds(1));
+  cluster_.set_controller_isolated(0, true);
+  const Path path = connect_path(0);
+  wait_for_owner(1);
+  cluster_.set_controller_isolated(0, false);
+  EXPECT_EQ(write_block(path, 'x'), kAnaInaccessible);
+}
+
 TEST_F(NvmeFailoverTest, PoolMovesToTheOnlyControllerThatHostsReach) {
   for (simulation::Machine& machine : world_.get_machines()) {
     if (machine.get_name() == "administrator") machine.power_off();
