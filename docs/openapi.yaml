@@ -262,6 +262,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/hosts/{name}:
     parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
       - $ref: '#/components/parameters/Name'
       - $ref: '#/components/parameters/RequestTimeout'
     get:
@@ -293,6 +294,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/hosts/{name}/credential:
     parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
       - $ref: '#/components/parameters/Name'
       - $ref: '#/components/parameters/RequestTimeout'
     post:
@@ -305,6 +307,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/hosts/{name}/overlap:
     parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
       - $ref: '#/components/parameters/Name'
       - $ref: '#/components/parameters/RequestTimeout'
     post:
@@ -401,6 +404,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/pairs/{name}:
     parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
       - $ref: '#/components/parameters/Name'
       - $ref: '#/components/parameters/RequestTimeout'
     put:
@@ -421,6 +425,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/pairs/{name}/drain:
     parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
       - $ref: '#/components/parameters/Name'
       - $ref: '#/components/parameters/RequestTimeout'
     post:
@@ -433,6 +438,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/pools/{name}:
     parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
       - $ref: '#/components/parameters/Name'
       - $ref: '#/components/parameters/RequestTimeout'
     put:
@@ -447,6 +453,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/moves:
     parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
       - $ref: '#/components/parameters/RequestTimeout'
     get:
       summary: List the moves that have not ended
@@ -469,6 +476,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/moves/{id}:
     parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
       - {name: id, in: path, required: true, schema: {type: string}}
       - $ref: '#/components/parameters/RequestTimeout'
     get:
@@ -492,6 +500,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/catalog/rebuild:
     parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
       - $ref: '#/components/parameters/RequestTimeout'
     post:
       summary: Correct the catalog from the contents of the pools
@@ -502,6 +511,8 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/PairList'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/tokens:
+    parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
     get:
       summary: List the named tokens
       x-role: administrator
@@ -523,6 +534,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/tokens/{name}:
     parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
       - $ref: '#/components/parameters/Name'
     delete:
       summary: Revoke a token
@@ -596,6 +608,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/controllers/{name}/takeover:
     parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
       - $ref: '#/components/parameters/Name'
     post:
       summary: Move a controller's pools to its partner
@@ -607,6 +620,7 @@ paths:
         default: {$ref: '#/components/responses/Error'}
   /v1/controllers/{name}/giveback:
     parameters:
+      - $ref: '#/components/parameters/IdempotencyKey'
       - $ref: '#/components/parameters/Name'
     post:
       summary: Return a controller's home pools to it
@@ -630,7 +644,10 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: For a day, repeating a successful change with the same key has no further effect.
+      description: >
+        A request that is not a GET has one outcome. For at least a day after a response with a status
+        below 500, the same request with the same key gets that response again and has no effect.
+        Never reuse a key for a new request.
       schema: {type: string, maxLength: 128}
   responses:
     Error:

@@ -4,7 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include "config/units.h"
-#include "manager/routes/route.h"
+#include "manager/request_executor.h"
 #include "protocol/api/credentials.h"
 
 namespace pairstore {
@@ -81,7 +81,8 @@ class Exchange {
                 {"status", response.status}};
     if (principal_.role == Role::kAdministrator) record["body"] = request_.body;
     if (is_error) {
-      record["error"] = parse_response(response).error().message.substr(0, kMaxAuditedTextLength);
+      record["error"] = authentication_failure_.value_or(parse_response(response).error().message)
+                            .substr(0, kMaxAuditedTextLength);
     }
     audit_log.append_record(record);
   }
@@ -97,7 +98,7 @@ class Exchange {
     if (const Status parsed = parse_request(); !parsed) return forward_error(parsed);
     request_.token_name = principal_.name;
     request_.token_role = format_role(principal_.role);
-    return route->handle(manager_, request_);
+    return execute_request(manager_, *route, request_);
   }
 
   Status authenticate_client() {
@@ -106,7 +107,13 @@ class Exchange {
     if (!absl::StartsWithIgnoreCase(header, kScheme)) return {};
     const Result<ApiPrincipal> principal =
         authenticate_token(manager_, header.substr(std::strlen(kScheme)));
-    if (!principal) return forward_error(principal);
+    if (!principal) {
+      // The cause names pools and nodes.
+      authentication_failure_ = principal.error().message;
+      return make_error(ErrorCode::kUnavailable,
+                        "the bearer token cannot be checked now; retry later, or see the cause in "
+                        "the manager's audit log");
+    }
     principal_ = *principal;
     if (principal_.role == Role::kHost) request_.host_name = principal_.name;
     return {};
@@ -159,6 +166,7 @@ class Exchange {
   const HttpRequest& message_;
   ApiRequest request_;
   ApiPrincipal principal_;
+  std::optional<std::string> authentication_failure_;
 };
 
 }  // namespace

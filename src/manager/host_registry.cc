@@ -2,6 +2,8 @@
 
 #include <absl/time/clock.h>
 
+#include "manager/catalog/request_records.h"
+#include "manager/catalog/retry_delay.h"
 #include "protocol/host_rules.h"
 
 namespace pairstore {
@@ -34,6 +36,36 @@ Status check_host_count(const HostRecords& hosts, const std::string& name) {
                     kMaxHostCount);
 }
 
+// True if host differs from previous at most by the end of an overlap.
+bool is_overlap_end(proto::HostRecord previous, proto::HostRecord host) {
+  end_credential_overlap(previous);
+  host.set_version(previous.version());
+  return host.SerializeAsString() == previous.SerializeAsString();
+}
+
+// Returns the next version of the host name.
+Result<proto::HostRecord> apply_update(const HostRecords& hosts, const std::string& name,
+                                       const HostRegistry::Update& update) {
+  proto::HostRecord host = hosts.contains(name) ? hosts.at(name) : proto::HostRecord();
+  host.set_name(name);
+  const proto::HostRecord previous = host;
+  Status status = update(host);
+  if (status) status = check_host_count(hosts, name);
+  if (status) status = validate_host_record(host);
+  if (status) status = check_unique_initiator_names(hosts, host);
+  if (!status) return forward_error(status);
+  // The time matters only if the store has lost a version that just an offline pool has. The end of
+  // an overlap yields to such a version, which may be a revocation.
+  host.set_version(previous.version() + 1);
+  if (!is_host_deleted(host) && is_overlap_end(previous, host)) return host;
+  host.set_version(std::max<uint64_t>(host.version(), absl::ToUnixMicros(absl::Now())));
+  return host;
+}
+
+bool has_host(const HostRecords& hosts, const std::string& name) {
+  return hosts.contains(name) && !is_host_deleted(hosts.at(name));
+}
+
 }  // namespace
 
 void end_credential_overlap(proto::HostRecord& host) {
@@ -42,36 +74,76 @@ void end_credential_overlap(proto::HostRecord& host) {
   host.mutable_aliases()->clear_end_unix_seconds();
 }
 
-Result<HostRecords> HostRegistry::list_hosts() {
-  const Result<StoredValue> state = store_.read_key(kStateKey);
-  if (!state) return forward_error(state);
-  // Any pool that answers has all records.
-  if (!state->is_present()) std::ignore = synchronize_pools(kShortTimeout);
-  return merge_replicas({});
-}
+Result<HostRecords> HostRegistry::list_hosts(Duration timeout) { return read_hosts("", timeout); }
 
-Result<proto::HostRecord> HostRegistry::find_host(const std::string& name) {
-  Result<HostRecords> hosts = list_hosts();
+Result<proto::HostRecord> HostRegistry::find_host(const std::string& name, Duration timeout) {
+  const Result<HostRecords> hosts = read_hosts(name, timeout);
   if (!hosts) return forward_error(hosts);
-  if (is_host_deleted((*hosts)[name])) return make_missing_host_error(name);
+  if (!has_host(*hosts, name)) return make_missing_host_error(name);
   return hosts->at(name);
 }
 
-Result<proto::HostRecord> HostRegistry::update_host(const std::string& name, const Update& update,
-                                                    Duration timeout) {
-  std::optional<proto::HostRecord> host;
-  while (!host) {
-    const auto attempt = attempt_update(name, update);
-    if (!attempt) return forward_error(attempt);
-    host = *attempt;
+Result<HostRecords> HostRegistry::read_hosts(const std::string& name, Duration timeout) {
+  const Result<StoredValue> state = store_.read_key(kStateKey);
+  if (!state) return forward_error(state);
+  if (state->is_present()) return merge_replicas({});
+  const Result<Membership> membership = catalog_.read_membership();
+  if (!membership) return forward_error(membership);
+  Status status;
+  for (const Duration attempt_timeout : {std::min(kShortTimeout, timeout), timeout}) {
+    const Result<Status> result = update_replicas({}, attempt_timeout);
+    status = result ? *result : forward_error(result);
+    if (!result) continue;
+    Result<HostRecords> hosts = merge_replicas({});
+    // Managers copy every record to a new pool, so any pool that answers has all records.
+    if (!hosts || status || !status.error().is_retryable() ||
+        !membership->config->managers.empty() || has_host(*hosts, name)) {
+      return hosts;
+    }
   }
-  Status status = synchronize_pools(std::min(kShortTimeout, timeout));
-  if (!status) status = synchronize_pools(timeout);
-  if (status) return *host;
-  return make_error(status.error().code,
-                    "the change of host '{}' is in effect in the pools that answer, and a manager "
-                    "applies it to the others when they return: {}",
-                    name, status.error().message);
+  return make_error(status.error().code, "cannot read the hosts: {}", status.error().message);
+}
+
+Result<proto::HostRecord> HostRegistry::update_host(const std::string& name, const Update& update,
+                                                    const std::string& request_id,
+                                                    Duration timeout) {
+  Result<proto::HostRecord> host = commit_update(name, update, request_id, timeout);
+  if (!host) return host;
+  Status status;
+  for (const Duration attempt_timeout : {std::min(kShortTimeout, timeout), timeout}) {
+    const Result<Status> result = update_replicas(*host, attempt_timeout);
+    status = result ? *result : forward_error(result);
+    if (status) break;
+  }
+  if (!status) {
+    return make_error(
+        status.error().code,
+        "the change of host '{}' is in effect in the pools that answer, and a manager "
+        "applies it to the others when they return: {}",
+        name, status.error().message);
+  }
+  // A later version includes this change, unless the store had lost it.
+  const Result<StoredValue> stored = store_.read_key(kHostPrefix + name);
+  if (!stored) return forward_error(stored);
+  if (stored->value != host->SerializeAsString()) status = check_request_effect(store_, request_id);
+  return status ? host : forward_error(status);
+}
+
+Result<proto::HostRecord> HostRegistry::commit_update(const std::string& name, const Update& update,
+                                                      const std::string& request_id,
+                                                      Duration timeout) {
+  const Result<Membership> membership = catalog_.read_membership();
+  if (!membership) return forward_error(membership);
+  const bool has_managers = !membership->config->managers.empty();
+  for (size_t count = 0;; ++count) {
+    const auto start_time = std::chrono::steady_clock::now();
+    const auto attempt = has_managers ? attempt_update(name, update, request_id, timeout)
+                                      : attempt_update_in_pool(
+                                            name, update, membership->list_member_pools(), timeout);
+    if (!attempt) return forward_error(attempt);
+    if (attempt->has_value()) return **attempt;
+    if (!has_managers) wait_before_retry(count, std::chrono::steady_clock::now() - start_time);
+  }
 }
 
 Status HostRegistry::check_third_level(std::string_view consequence, Duration timeout) {
@@ -105,8 +177,12 @@ Status HostRegistry::end_expired_overlaps(Duration timeout) {
   Status first_error;
   for (const auto& [name, host] : *hosts) {
     if (!has_expired(host)) continue;
-    const Result<proto::HostRecord> updated = update_host(name, end_if_expired, timeout);
+    const Result<proto::HostRecord> updated = commit_update(name, end_if_expired, "", timeout);
     if (!updated && first_error) first_error = forward_error(updated);
+  }
+  if (std::ranges::any_of(*hosts, has_expired, &HostRecords::value_type::second)) {
+    // synchronize_if_pending() repeats it.
+    std::ignore = synchronize_pools(kShortTimeout);
   }
   return first_error;
 }
@@ -121,25 +197,36 @@ Status HostRegistry::restore_hosts(const std::vector<PoolLocator>& pools, Durati
 }
 
 Status HostRegistry::synchronize_pools(Duration timeout) {
+  const Result<Status> result = update_replicas({}, timeout);
+  return result ? *result : forward_error(result);
+}
+
+Result<Status> HostRegistry::update_replicas(const proto::HostRecord& committed_host,
+                                             Duration timeout) {
   const Result<StoredValue> state = store_.read_key(kStateKey);
   const Result<Membership> membership = state ? catalog_.read_membership() : forward_error(state);
   if (!membership) return forward_error(membership);
   const std::vector<PoolLocator> pools = membership->list_member_pools();
-  const auto replicas = pools_.query_pools(pools, kHostRecordSelector, timeout);
+  auto replicas = pools_.query_pools(pools, kHostRecordSelector, timeout);
+  if (!pools.empty() && std::ranges::none_of(replicas, &Result<proto::QueryResult>::has_value)) {
+    return forward_error(replicas.front());
+  }
+  if (committed_host.version() != 0) *replicas.emplace_back()->add_hosts() = committed_host;
   const Result<HostRecords> hosts = merge_replicas(replicas);
   if (!hosts) return forward_error(hosts);
-  Status first_error;
+  Status first_error = membership->check_pairs_are_configured();
   for (size_t index = 0; index < pools.size(); ++index) {
     const Status status = replicas[index]
                               ? update_replica(pools[index], *replicas[index], *hosts, timeout)
                               : forward_error(replicas[index]);
     if (first_error) first_error = status;
   }
-  if (!first_error) return first_error;
+  if (!first_error) return Result<Status>(std::in_place, first_error);
   const Result<bool> is_committed =
       store_.commit_transaction({.expected_revisions = {{kStateKey, state->revision}},
                                  .writes = {{kStateKey, std::to_string(membership->revision)}}});
-  return is_committed ? Status() : forward_error(is_committed);
+  if (!is_committed) return forward_error(is_committed);
+  return {};
 }
 
 Status HostRegistry::synchronize_if_pending(Duration timeout) {
@@ -150,29 +237,82 @@ Status HostRegistry::synchronize_if_pending(Duration timeout) {
 }
 
 Result<std::optional<proto::HostRecord>> HostRegistry::attempt_update(const std::string& name,
-                                                                      const Update& update) {
+                                                                      const Update& update,
+                                                                      const std::string& request_id,
+                                                                      Duration timeout) {
   const Result<StoredValue> state = store_.read_key(kStateKey);
-  Result<HostRecords> hosts = state ? list_hosts() : forward_error(state);
-  if (!hosts) return forward_error(hosts);
-  const Status count_status = check_host_count(*hosts, name);
-  proto::HostRecord& host = (*hosts)[name];
-  host.set_name(name);
-  const CredentialId previous_credential_id = host.credential_id();
-  Status status = update(host);
-  if (status) status = count_status;
-  if (status) status = validate_host_record(host);
-  if (status) status = check_unique_initiator_names(*hosts, host);
-  if (!status) return forward_error(status);
-  // The time matters only if the store has lost a version that just an offline pool has.
-  host.set_version(std::max<uint64_t>(host.version() + 1, absl::ToUnixMicros(absl::Now())));
+  Result<HostRecords> hosts = state ? read_hosts(name, timeout) : forward_error(state);
+  const auto effect = hosts ? read_request_effect(store_, request_id) : forward_error(hosts);
+  if (!effect) return forward_error(effect);
+  if (proto::HostRecord earlier; !effect->empty() && earlier.ParseFromString(*effect))
+    return earlier;
+  const Result<proto::HostRecord> host = apply_update(*hosts, name, update);
+  if (!host) return forward_error(host);
+  const proto::HostRecord& previous = (*hosts)[name];
   // A new version that keeps the credential would undo a revocation that just an offline pool has.
-  const Result<bool> is_committed = store_.commit_transaction(
-      {.expected_revisions = {{kStateKey, state->revision}},
-       .writes = {{kStateKey, kPendingState}, {kHostPrefix + name, host.SerializeAsString()}},
-       .needs_every_pool =
-           !is_host_deleted(host) && host.credential_id() == previous_credential_id});
+  Transaction transaction{
+      .expected_revisions = {{kStateKey, state->revision}},
+      .writes = {{kStateKey, kPendingState}, {kHostPrefix + name, host->SerializeAsString()}},
+      .needs_every_pool = !is_host_deleted(*host) &&
+                          host->credential_id() == previous.credential_id() &&
+                          !is_overlap_end(previous, *host)};
+  add_request_effect(transaction, request_id, host->SerializeAsString());
+  const Result<bool> is_committed = store_.commit_transaction(transaction);
   if (!is_committed) return forward_error(is_committed);
-  return *is_committed ? std::optional(host) : std::nullopt;
+  return *is_committed ? std::optional(*host) : std::nullopt;
+}
+
+Result<std::optional<proto::HostRecord>> HostRegistry::attempt_update_in_pool(
+    const std::string& name, const Update& update, const std::vector<PoolLocator>& pools,
+    Duration timeout) {
+  Result<HostRecords> hosts = read_hosts(name, timeout);
+  if (!hosts) return forward_error(hosts);
+  // A revocation must reach the other pools even if the first is offline.
+  const size_t candidate_count = has_host(*hosts, name) ? pools.size() : 1;
+  const Result<PoolLock> lock = lock_first_pool(std::span(pools).first(candidate_count), timeout);
+  hosts = lock ? merge_replicas({}) : forward_error(lock);
+  const auto host = hosts ? apply_update(*hosts, name, update) : forward_error(hosts);
+  Status status = host ? Status() : forward_error(host);
+  if (status) {
+    proto::Command command;
+    command.set_expected_catalog_generation(lock->generation);
+    *command.mutable_access()->mutable_put_host() = *host;
+    status = pools_.execute_command(lock->pool, command, timeout);
+    if (status) return *host;
+    if (status.error().is_retryable()) {
+      status.error().message.insert(0, "the change may or may not have been applied: ");
+    }
+  }
+  if (status.error().code == ErrorCode::kStaleRequest) return std::nullopt;
+  return forward_error(status);
+}
+
+Result<HostRegistry::PoolLock> HostRegistry::lock_first_pool(std::span<const PoolLocator> pools,
+                                                             Duration timeout) {
+  const auto lock_pool = [this](const PoolLocator& pool,
+                                Duration pool_timeout) -> Result<PoolLock> {
+    auto replica = pools_.query_pool(pool, kHostRecordSelector, pool_timeout);
+    if (!replica) return forward_error(replica);
+    const uint64_t generation = replica->catalog_generation();
+    proto::Command fence;
+    fence.mutable_advance_catalog_generation();
+    fence.set_expected_catalog_generation(generation);
+    const Status status = pools_.execute_command(pool, fence, pool_timeout);
+    // The record of an earlier lock is now either stored or refused.
+    replica =
+        status ? pools_.query_pool(pool, kHostRecordSelector, pool_timeout) : forward_error(status);
+    const auto hosts = replica ? merge_replicas({&replica, 1}) : forward_error(replica);
+    if (!hosts) return forward_error(hosts);
+    return PoolLock{pool, generation + 1};
+  };
+  Result<PoolLock> lock = make_error(ErrorCode::kUnavailable, "the cluster file has no pool");
+  for (const Duration pool_timeout : {std::min(kShortTimeout, timeout), timeout}) {
+    for (const PoolLocator& pool : pools) {
+      lock = lock_pool(pool, pool_timeout);
+      if (lock || !lock.error().is_retryable()) return lock;
+    }
+  }
+  return lock;
 }
 
 Result<HostRecords> HostRegistry::merge_replicas(

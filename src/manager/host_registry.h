@@ -21,12 +21,13 @@ class HostRegistry {
   HostRegistry(KeyValueStore& store, PoolGateway& pools, Catalog& catalog)
       : store_(store), pools_(pools), catalog_(catalog) {}
 
-  Result<HostRecords> list_hosts();
+  Result<HostRecords> list_hosts(Duration timeout);
   // Fails for a deleted host.
-  Result<proto::HostRecord> find_host(const std::string& name);
-  // Succeeds once every pool has the new record.
+  Result<proto::HostRecord> find_host(const std::string& name, Duration timeout);
+  // Succeeds once every pool has the new record. Calls update only if no earlier call with the same
+  // non-empty request_id has stored its result.
   Result<proto::HostRecord> update_host(const std::string& name, const Update& update,
-                                        Duration timeout);
+                                        const std::string& request_id, Duration timeout);
 
   // Fails unless every pool stores the fields of feature level 3. A record that a pool refuses
   // would fail every later synchronization. consequence is for the error message.
@@ -41,9 +42,33 @@ class HostRegistry {
   Status synchronize_if_pending(Duration timeout);
 
  private:
+  // The catalog generation that a pool has until another command fences it.
+  struct PoolLock {
+    PoolLocator pool;
+    uint64_t generation;
+  };
+
+  // Without managers, fails if the pools that answer lack the host name, and another does not
+  // answer.
+  Result<HostRecords> read_hosts(const std::string& name, Duration timeout);
+  // Stores the result of update, but need not send it to any pool.
+  Result<proto::HostRecord> commit_update(const std::string& name, const Update& update,
+                                          const std::string& request_id, Duration timeout);
   // Returns nullopt if another change came first.
   Result<std::optional<proto::HostRecord>> attempt_update(const std::string& name,
-                                                          const Update& update);
+                                                          const Update& update,
+                                                          const std::string& request_id,
+                                                          Duration timeout);
+  // The same for commands that share no store. The first pool orders them instead.
+  Result<std::optional<proto::HostRecord>> attempt_update_in_pool(
+      const std::string& name, const Update& update, const std::vector<PoolLocator>& pools,
+      Duration timeout);
+  // Locks the first of pools that answers, and then stores its records. Fails with kStaleRequest if
+  // another command came first.
+  Result<PoolLock> lock_first_pool(std::span<const PoolLocator> pools, Duration timeout);
+  // Sends the stored records and committed_host, which the store may have lost, to the pools. Fails
+  // if no pool answers. The value is the first error of a pool.
+  Result<Status> update_replicas(const proto::HostRecord& committed_host, Duration timeout);
   // Stores the records of replicas that are newer, and returns all stored records.
   Result<HostRecords> merge_replicas(std::span<const Result<proto::QueryResult>> replicas);
   Status update_replica(const PoolLocator& pool, const proto::QueryResult& replica,

@@ -2,6 +2,7 @@
 
 #include "manager/catalog/change_executor.h"
 #include "manager/host_registry.h"
+#include "manager/known_pools.h"
 #include "manager/move_runner.h"
 #include "manager/placer.h"
 #include "manager/recovering_store.h"
@@ -12,9 +13,10 @@ namespace pairstore {
 // would lose.
 struct Manager {
   Manager(ClusterConfig config, std::unique_ptr<KeyValueStore> key_value_store,
-          std::unique_ptr<UringRuntime> runtime)
+          std::unique_ptr<UringRuntime> runtime, std::string directory = "")
       : cluster_file(std::move(config)),
-        pools(std::move(runtime)),
+        known_pools(std::move(directory)),
+        pools(std::move(runtime), std::bind_front(&KnownPools::add_pool, &known_pools)),
         unrecovered_store(*key_value_store),
         // Without managers, the store is new and private to one command.
         store(cluster_file.load_config().managers.empty()
@@ -23,6 +25,7 @@ struct Manager {
                                                       pools)) {}
 
   ClusterFile cluster_file;
+  KnownPools known_pools;
   PoolGateway pools;
   // Can be outdated, but is readable while no pool exists. store owns it.
   KeyValueStore& unrecovered_store;

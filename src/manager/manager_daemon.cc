@@ -24,7 +24,8 @@ Status run_manager(const ClusterConfig& cluster, const DaemonOptions& options) {
   auto runtime = UringRuntime::create();
   if (!runtime) return forward_error(runtime);
 
-  Manager manager(cluster, create_etcd_store(cluster, node->name), std::move(*runtime));
+  Manager manager(cluster, create_etcd_store(cluster, node->name), std::move(*runtime),
+                  node->directory);
   ApiServer server(manager, *audit_log);
   const Reconciler reconciler(manager, process.get_logger());
   Status status = server.start_listening(add_tls_options(cluster, node->name, node->address));

@@ -2,6 +2,8 @@
 
 #include <condition_variable>
 
+#include "manager/catalog/request_records.h"
+
 namespace pairstore {
 namespace {
 
@@ -66,8 +68,10 @@ Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logg
     if (!membership) return forward_error(membership);
     return manager.catalog.synchronize_pools(membership->list_member_pools(), kPoolTimeout);
   });
-  start_job("expire request IDs", std::chrono::hours(1),
-            [&manager] { return manager.changes.expire_request_ids(); });
+  start_job("expire request IDs", std::chrono::minutes(1),
+            [expiry = RequestExpiry(*manager.store)]() mutable {
+              return expiry.expire_requests(std::chrono::steady_clock::now());
+            });
 }
 
 void Reconciler::start_job(std::string name, Duration interval, std::function<Status()> run_job) {

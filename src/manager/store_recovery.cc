@@ -91,7 +91,9 @@ Status StoreRecovery::attempt_recovery(RecoveryLevel& level, Duration timeout) {
 
   // 2. Restore the hosts, request IDs and volume names of the pools that have answered.
   Status status = hosts_.restore_hosts(online_members, kRecoveryTimeout);
-  if (status) status = changes_.restore_request_ids(replicas);
+  for (size_t index = 0; status && index < all_pools.size(); ++index) {
+    if (replicas[index]) status = changes_.restore_request_ids(all_pools[index], *replicas[index]);
+  }
   if (status) status = catalog_.copy_names(online_members, kRecoveryTimeout);
   if (!status) return status;
   const bool has_majority = online_members.size() >= get_read_quorum(members.size());

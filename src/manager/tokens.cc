@@ -1,5 +1,6 @@
 #include <absl/strings/str_split.h>
 
+#include "manager/catalog/request_records.h"
 #include "manager/routes/route.h"
 #include "protocol/host_rules.h"
 #include "protocol/volume_rules.h"
@@ -21,6 +22,51 @@ Role parse_role(std::string_view name) {
   return Role::kAnonymous;
 }
 
+// The effect of a request that creates or revokes a token.
+struct TokenChange {
+  uint64_t version = 0;
+  std::string salt;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TokenChange, version, salt)
+
+// Receives the salt of the change, and returns the key's new value. An empty one deletes it.
+using TokenEncoder = std::function<std::string(const std::string&)>;
+
+// Changes key if check accepts its value, unless an earlier attempt of the request has done so.
+Result<TokenChange> commit_token_change(Manager& manager, const ApiRequest& request,
+                                        const std::string& key, const TokenEncoder& encode_value,
+                                        const std::function<Status(const StoredValue&)>& check) {
+  while (true) {
+    const Result<StoredValue> stored = manager.store->read_key(key);
+    const auto effect =
+        stored ? read_request_effect(*manager.store, request.id) : forward_error(stored);
+    if (!effect) return forward_error(effect);
+    if (!effect->empty()) return nlohmann::json::parse(*effect).get<TokenChange>();
+    TokenChange change{.salt = generate_random_hex(16)};
+    Transaction transaction{.expected_revisions = {{key, stored->revision}},
+                            .writes = {{key, std::nullopt}}};
+    if (const std::string value = encode_value(change.salt); !value.empty())
+      transaction.writes[key] = value;
+    Status status = check(*stored);
+    if (status) status = add_record_versions(*manager.store, transaction);
+    if (!status) return forward_error(status);
+    change.version = std::stoull(transaction.writes[kVersionPrefix + key].value_or(""));
+    add_request_effect(transaction, request.id, nlohmann::json(change).dump());
+    const Result<bool> is_committed = manager.store->commit_transaction(transaction);
+    if (!is_committed) return forward_error(is_committed);
+    if (*is_committed) return change;
+  }
+}
+
+Status confirm_token_change(Manager& manager, const std::string& key, const TokenChange& change,
+                            const TokenEncoder& encode_value, Duration timeout) {
+  proto::ManagerRecord record;
+  record.set_name(key);
+  record.set_version(change.version);
+  record.set_value(encode_value(change.salt));
+  return manager.records.confirm_records(timeout, record);
+}
+
 Result<ApiResponse> create_token(Manager& manager, const ApiRequest& request) {
   ObjectReader body(request.body);
   const std::string name = body.read_string("name");
@@ -33,19 +79,25 @@ Result<ApiResponse> create_token(Manager& manager, const ApiRequest& request) {
                       "role '{}' is unknown; use administrator or read-only", role);
   }
   const std::string key = kTokenPrefix + name;
-  if (status = manager.records.check_capacity(key); !status) return forward_error(status);
-  const std::string token = name + kTokenSeparator + generate_random_hex(32);
-  const Json record{{"role", role}, {"sha256", hash_token(token)}};
-  const Result<bool> is_committed = manager.store->commit_transaction(
-      {.expected_revisions = {{key, 0}}, .writes = {{key, format_json(record)}}});
-  if (!is_committed) return forward_error(is_committed);
-  if (!*is_committed) {
+  // A repetition of the request derives the same token, which is stored nowhere.
+  const auto make_token = [&](const std::string& salt) {
+    const Bytes digest = compute_hmac_sha256(manager.cluster_file.load_config().secret,
+                                             view_as_bytes("pairstore named token v1 " + salt));
+    return name + kTokenSeparator + hash_token(view_as_text(digest));
+  };
+  const TokenEncoder encode_value = [&](const std::string& salt) {
+    return format_json({{"role", role}, {"sha256", hash_token(make_token(salt))}});
+  };
+  const auto check_is_new = [&](const StoredValue& stored) -> Status {
+    if (!stored.is_present()) return manager.records.check_capacity(key);
     return make_error(ErrorCode::kAlreadyExists,
                       "token '{}' already exists; revoke it or choose another name", name);
-  }
+  };
+  const auto change = commit_token_change(manager, request, key, encode_value, check_is_new);
+  if (!change) return forward_error(change);
   // The token is valid, and only this response reveals it. A reconciler retries the copy.
-  std::ignore = manager.records.confirm_records(request.timeout / 2);
-  return make_json_response({{"name", name}, {"role", role}, {"token", token}});
+  std::ignore = confirm_token_change(manager, key, *change, encode_value, request.timeout / 2);
+  return make_json_response({{"name", name}, {"role", role}, {"token", make_token(change->salt)}});
 }
 
 Result<ApiResponse> list_tokens(Manager& manager, const ApiRequest&) {
@@ -60,16 +112,17 @@ Result<ApiResponse> list_tokens(Manager& manager, const ApiRequest&) {
 
 Result<ApiResponse> revoke_token(Manager& manager, const ApiRequest& request) {
   const std::string& name = request.parameters.at("name");
-  const Result<StoredValue> record = manager.store->read_key(kTokenPrefix + name);
-  if (!record) return forward_error(record);
-  if (!record->is_present()) {
+  const std::string key = kTokenPrefix + name;
+  const TokenEncoder encode_value = [](const std::string&) { return ""; };
+  const auto check_exists = [&name](const StoredValue& stored) -> Status {
+    if (stored.is_present()) return {};
     return make_error(ErrorCode::kNotFound,
                       "token '{}' does not exist; `pairstore token list` shows the names", name);
-  }
-  const auto deleted =
-      manager.store->commit_transaction({.writes = {{kTokenPrefix + name, std::nullopt}}});
-  if (!deleted) return forward_error(deleted);
-  return make_status_response(manager.records.confirm_records(request.timeout));
+  };
+  const auto change = commit_token_change(manager, request, key, encode_value, check_exists);
+  if (!change) return forward_error(change);
+  return make_status_response(
+      confirm_token_change(manager, key, *change, encode_value, request.timeout));
 }
 
 Result<ApiPrincipal> match_token(const Result<StoredValue>& stored, const std::string& name,
@@ -88,7 +141,8 @@ Result<ApiPrincipal> authenticate_host(Manager& manager, const std::string& secr
   if (hash_token(token) != hash_token(derive_token(host, derive_handshake_key(secret, host)))) {
     return ApiPrincipal();
   }
-  const Result<proto::HostRecord> record = manager.hosts.find_host(host.host_name);
+  const Result<proto::HostRecord> record =
+      manager.hosts.find_host(host.host_name, kDefaultApiTimeout);
   if (!record && record.error().code != ErrorCode::kNotFound) return forward_error(record);
   if (!record || !is_credential_valid(*record, host.credential_id)) return ApiPrincipal();
   return ApiPrincipal{host.host_name, Role::kHost};
@@ -119,7 +173,11 @@ Result<ApiPrincipal> authenticate_token(Manager& manager, const std::string& tok
 
 std::vector<Route> list_token_routes() {
   return {{"GET", "/v1/tokens", Role::kAdministrator, list_tokens},
-          {"POST", "/v1/tokens", Role::kAdministrator, create_token},
+          {.method = "POST",
+           .path = "/v1/tokens",
+           .required_role = Role::kAdministrator,
+           .handle = create_token,
+           .has_secret_response = true},
           {"DELETE", "/v1/tokens/{name}", Role::kAdministrator, refuse_options<revoke_token>}};
 }
 

@@ -3,13 +3,17 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "config/tls_config.h"
+#include "protocol/api/etcd_members.h"
 #include "runtime/linux/socket.h"
 #include "runtime/process/process_handle.h"
 
 namespace pairstore {
 namespace {
+
+constexpr Duration kEtcdProbeTimeout = std::chrono::milliseconds(500);
 
 std::vector<std::string> make_etcd_arguments(const ClusterConfig& config,
                                              const EtcdMemberConfig& member,
@@ -53,6 +57,22 @@ std::vector<std::string> make_etcd_arguments(const ClusterConfig& config,
   return arguments;
 }
 
+// A member without data would form a second cluster beside a running one that does not expect it.
+Status check_running_members(const ClusterConfig& config, const EtcdMemberConfig& member) {
+  std::error_code error;
+  if (std::filesystem::exists(member.directory + "/member", error)) return {};
+  const TlsOptions identity = get_tls_options(config, member.name);
+  for (const EtcdMemberConfig& peer : config.etcd_members) {
+    if (peer.name == member.name) continue;
+    const auto client = HttpClient::connect(add_tls_options(config, peer.name, peer.address),
+                                            kEtcdProbeTimeout, &identity);
+    if (!client) continue;
+    Status status = check_etcd_member_count(**client, peer, config.etcd_members.size());
+    if (!status && !status.error().is_retryable()) return status;
+  }
+  return {};
+}
+
 }  // namespace
 
 Status run_etcd_member(const ClusterConfig& config, const std::string& node_name) {
@@ -62,6 +82,7 @@ Status run_etcd_member(const ClusterConfig& config, const std::string& node_name
                       "the cluster file has no etcd member '{}'; see `pairstore config nodes`",
                       node_name);
   }
+  if (Status checked = check_running_members(config, *member); !checked) return checked;
   // etcd listens only on IP addresses.
   const Result<Address> listen_address = resolve_host_name(member->address);
   if (!listen_address) return forward_error(listen_address);

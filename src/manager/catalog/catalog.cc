@@ -3,6 +3,7 @@
 #include <set>
 
 #include "config/topology.h"
+#include "manager/catalog/request_records.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -80,14 +81,19 @@ Result<Membership> Catalog::read_membership() {
   return Membership::decode(cluster_file_.load_config(), *stored);
 }
 
-Status Catalog::update_membership(const std::function<Status(Membership&)>& update) {
+Status Catalog::update_membership(const std::function<Status(Membership&)>& update,
+                                  const std::string& request_id) {
   while (true) {
+    const Result<std::string> effect = read_request_effect(store_, request_id);
+    if (!effect) return forward_error(effect);
+    if (!effect->empty()) return {};
     Result<Membership> membership = read_membership();
     if (!membership) return forward_error(membership);
     if (Status updated = update(*membership); !updated) return updated;
-    const Result<bool> is_committed =
-        store_.commit_transaction({.expected_revisions = {{kMembershipKey, membership->revision}},
-                                   .writes = {{kMembershipKey, membership->encode()}}});
+    Transaction transaction{.expected_revisions = {{kMembershipKey, membership->revision}},
+                            .writes = {{kMembershipKey, membership->encode()}}};
+    add_request_effect(transaction, request_id, kMembershipKey);
+    const Result<bool> is_committed = store_.commit_transaction(transaction);
     if (!is_committed) return forward_error(is_committed);
     if (*is_committed) return {};
   }
@@ -146,24 +152,23 @@ Result<bool> Catalog::wait_for_cutover(const std::string& name, const PoolLocato
   if (!family.volumes().empty()) return false;
   const auto start_time = std::chrono::steady_clock::now();
   bool is_moving = !family.moving_names().empty();
+  Result<Presence> presence = Presence::kMoving;
   for (Duration delay{}; delay < timeout; delay = std::chrono::steady_clock::now() - start_time) {
     const auto entry = store_.read_key(kVolumePrefix + split_snapshot_name(name).first);
     if (!entry) return forward_error(entry);
-    if (entry->value != pool.get_pool().name && (entry->is_present() || !is_moving)) {
-      return entry->is_present();
-    }
-    const Result<Presence> presence = is_moving && delay < kMoverDelay
-                                          ? Presence::kMoving
-                                          : correct_entry(name, entry->revision, timeout);
-    if (!presence) return forward_error(presence);
-    if (*presence == Presence::kListed) return true;
-    if (*presence == Presence::kAbsent && !is_moving) return false;
+    if (entry->value != pool.get_pool().name && (entry->is_present() || !is_moving)) return true;
+    presence = is_moving && delay < kMoverDelay ? Presence::kMoving
+                                                : correct_entry(name, entry->revision, timeout);
+    if (!presence && !presence.error().is_retryable()) return forward_error(presence);
+    if (presence == Presence::kListed) return true;
+    if (presence == Presence::kAbsent && !is_moving) return false;
     std::this_thread::sleep_for(kEntryPollInterval);
     const auto current = pools_.query_family(pool, name, timeout);
     if (!current) return forward_error(current);
     if (!current->volumes().empty()) return true;
     is_moving = !current->moving_names().empty();
   }
+  if (!presence && !is_moving) return forward_error(presence);
   return make_error(
       ErrorCode::kUnavailable,
       "'{}' is moving from or to pool {}, and its move has not finished; see `pairstore move list`",
@@ -173,7 +178,8 @@ Result<bool> Catalog::wait_for_cutover(const std::string& name, const PoolLocato
 Result<Catalog::Presence> Catalog::correct_entry(const std::string& name, Revision revision,
                                                  Duration timeout) {
   const Result<LocatedFamily> holder = find_holder(name, std::min(timeout, kSearchTimeout));
-  if (!holder) return Presence::kAbsent;
+  if (!holder && holder.error().code == ErrorCode::kNotFound) return Presence::kAbsent;
+  if (!holder) return make_error(ErrorCode::kUnavailable, "{}", holder.error().message);
   if (holder->contents.volumes().empty()) return Presence::kMoving;
   const Correction correction{split_snapshot_name(name).first, revision,
                               holder->pool.get_pool().name};
@@ -306,7 +312,9 @@ Result<LocatedFamily> Catalog::find_holder(const std::string& name, Duration tim
   if (!membership) return forward_error(membership);
   const std::vector<PoolLocator> pools = membership->list_member_pools();
   const auto contents = pools_.query_families(pools, name, timeout);
-  Result<LocatedFamily> holder = make_missing_volume_error(name);
+  const Status configured = membership->check_pairs_are_configured();
+  Result<LocatedFamily> holder =
+      configured ? make_missing_volume_error(name) : forward_error(configured);
   for (size_t index = 0; index < pools.size(); ++index) {
     const Result<proto::QueryResult>& family = contents[index];
     if (family && !family->volumes().empty()) return LocatedFamily{pools[index], *family};

@@ -25,8 +25,10 @@ class Catalog {
       : cluster_file_(cluster_file), store_(store), pools_(pools) {}
 
   Result<Membership> read_membership();
-  // Applies update to the current membership until the result has been stored.
-  Status update_membership(const std::function<Status(Membership&)>& update);
+  // Applies update to the current membership until the result has been stored, unless
+  // an earlier call with the same non-empty request_id has done so.
+  Status update_membership(const std::function<Status(Membership&)>& update,
+                           const std::string& request_id = "");
 
   // Returns the pool for a volume or snapshot. Asks the pools if the name has no entry.
   Result<PoolLocator> locate_volume(const std::string& name, Duration timeout);
@@ -41,7 +43,8 @@ class Catalog {
   Status reassign_name(const std::string& name, const PoolLocator& pool,
                        const std::string& lost_pool_name);
   // family is what pool, the entry for name, has reported. If a move has outdated either, waits
-  // until a pool lists the volume, corrects the entry and returns true.
+  // until a pool lists the volume, corrects the entry and returns true. So it does if the entry
+  // has been deleted, which proves nothing about the other pools.
   Result<bool> wait_for_cutover(const std::string& name, const PoolLocator& pool,
                                 const proto::QueryResult& family, Duration timeout);
 
@@ -63,7 +66,7 @@ class Catalog {
   enum class Presence : uint8_t { kListed, kMoving, kAbsent };
 
   // Asks every pool, and points the entry to one that lists the family, unless it has changed since
-  // revision.
+  // revision. Fails if the pools that answer lack the family, and another one does not answer.
   Result<Presence> correct_entry(const std::string& name, Revision revision, Duration timeout);
   // False if the membership cannot be read.
   bool includes_every_member(const std::set<std::string>& pool_names);

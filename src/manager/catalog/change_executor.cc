@@ -4,9 +4,11 @@
 #include <absl/time/clock.h>
 
 #include <ctime>
-#include <random>
 
+#include "manager/catalog/request_records.h"
+#include "manager/catalog/retry_delay.h"
 #include "protocol/api/json.h"
+#include "protocol/manager_record_rules.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -14,12 +16,10 @@ namespace {
 
 using SteadyClock = std::chrono::steady_clock;
 
-constexpr const char* kRequestPrefix = "requests/";
 constexpr std::time_t kRequestIdLifetimeSeconds = 24 * 3600;
 // Decides only when an intent is resolved. Resolving that of a live manager makes it retry.
 constexpr Duration kIntentTimeout = std::chrono::seconds(1);
 constexpr Duration kIntentPollInterval = std::chrono::milliseconds(10);
-constexpr Duration kMaxRetryDelay = std::chrono::seconds(1);
 constexpr size_t kMinAttemptCount = 4;
 
 struct Intent {
@@ -51,25 +51,9 @@ proto::ManagerRecord make_request_record(const std::string& request_key) {
   return record;
 }
 
-// Not atomic.
-Status write_in_batches(KeyValueStore& store,
-                        const std::map<std::string, std::optional<std::string>>& writes) {
-  for (auto write = writes.begin(); write != writes.end();) {
-    Transaction batch;
-    while (write != writes.end() && batch.writes.size() < kMaxTransactionSize) {
-      batch.writes.insert(*write++);
-    }
-    if (const auto result = store.commit_transaction(batch); !result) return forward_error(result);
-  }
-  return {};
-}
-
-// Commands without a manager fence each other, and would do so forever if they retried in step.
-void wait_before_retry(size_t attempt_count, SteadyClock::duration attempt_duration) {
-  const auto max_delay = std::min<SteadyClock::duration>(
-      attempt_duration * (1U << std::min<size_t>(attempt_count, 6)), kMaxRetryDelay);
-  std::random_device device;
-  std::this_thread::sleep_for(max_delay * std::uniform_real_distribution<double>()(device));
+// Not 0. See Command.request_digest.
+uint64_t make_request_digest(const std::string& request_key) {
+  return std::stoull(hash_token(request_key).substr(0, 16), nullptr, 16) | 1U;
 }
 
 }  // namespace
@@ -77,8 +61,10 @@ void wait_before_retry(size_t attempt_count, SteadyClock::duration attempt_durat
 struct ChangeExecutor::NameState {
   Membership membership;
   StoredValue entry;
+  std::string request_id;
   std::string request_key;
   bool is_applied;
+  bool is_answered;
 };
 
 Status ChangeExecutor::execute_change(const Change& change, const std::string& request_id,
@@ -91,6 +77,7 @@ Status ChangeExecutor::execute_change(const Change& change, const std::string& r
     const Result<NameState> state = read_unlocked_state(change.name, unique_id, timeout);
     if (!state) return forward_error(state);
     if (state->is_applied) return {};
+    if (state->is_answered) return make_answered_error();
     const auto start_time = SteadyClock::now();
     const Result<bool> is_applied = attempt_change(change, *state, timeout);
     if (has_moved(is_applied)) {
@@ -113,6 +100,21 @@ Result<bool> ChangeExecutor::is_change_applied(const std::string& name,
   const Result<NameState> state = read_unlocked_state(name, request_id, timeout);
   if (!state) return forward_error(state);
   return state->is_applied;
+}
+
+Result<bool> ChangeExecutor::resolve_request(const std::string& request_id, Duration timeout) {
+  const std::string key_prefix = kRequestPrefix + request_id + "/";
+  const Result<StoredValues> intents = store_.read_prefix(kIntentPrefix);
+  if (!intents) return forward_error(intents);
+  for (const auto& [name, intent] : *intents) {
+    const auto record = parse_json_object(intent.value).value_or(Json::object());
+    if (!ObjectReader(record).read_string("request_key").starts_with(key_prefix)) continue;
+    const Status status = complete_intent(intent.value, std::nullopt, timeout);
+    if (!status) return forward_error(status);
+  }
+  const Result<StoredValues> changes = store_.read_prefix(key_prefix);
+  if (!changes) return forward_error(changes);
+  return !changes->empty();
 }
 
 Status ChangeExecutor::resolve_abandoned_intents(StoredValues& previous_intents, Duration timeout) {
@@ -162,30 +164,36 @@ Status ChangeExecutor::check_name_is_absent(const std::string& name,
   return {};
 }
 
-Status ChangeExecutor::expire_request_ids() {
-  const Result<StoredValues> requests = store_.read_prefix(kRequestPrefix);
-  if (!requests) return forward_error(requests);
-  std::map<std::string, std::optional<std::string>> deletions;
-  for (const auto& [key, request] : *requests) {
-    if (is_request_expired(request.value)) deletions[kRequestPrefix + key] = std::nullopt;
-  }
-  return write_in_batches(store_, deletions);
-}
-
-Status ChangeExecutor::restore_request_ids(std::span<const Result<proto::QueryResult>> replicas) {
-  const Result<StoredValues> requests = store_.read_prefix(kRequestPrefix);
-  if (!requests) return forward_error(requests);
-  std::map<std::string, std::optional<std::string>> writes;
-  for (const Result<proto::QueryResult>& replica : replicas) {
-    if (!replica) continue;
-    for (const proto::ManagerRecord& record : replica->manager_records()) {
-      if (record.name().starts_with(kRequestPrefix) && !is_request_expired(record.value())) {
-        writes[record.name()] = record.value();
-      }
+Status ChangeExecutor::restore_request_ids(const PoolLocator& pool,
+                                           const proto::QueryResult& replica) {
+  std::vector<proto::ManagerRecord> records;
+  std::ranges::copy_if(
+      replica.manager_records(), std::back_inserter(records), [](const auto& record) {
+        return record.name().starts_with(kRequestPrefix) && !is_request_expired(record.value());
+      });
+  std::ranges::sort(records, {}, &proto::ManagerRecord::version);
+  constexpr size_t kBatchSize = kMaxTransactionSize - 1;
+  for (size_t first = 0; first < records.size(); first += kBatchSize) {
+    const auto batch =
+        std::span(records).subspan(first, std::min(kBatchSize, records.size() - first));
+    std::vector<std::string> keys;
+    for (const proto::ManagerRecord& record : batch) keys.push_back(record.name());
+    const auto values = store_.read_keys(keys);
+    if (!values) return forward_error(values);
+    Transaction restoration;
+    for (size_t index = 0; index < batch.size(); ++index) {
+      if (!values->at(index).is_present()) restoration.writes[keys[index]] = batch[index].value();
     }
+    // The store lacks the oldest record of a full table, so it may lack those that were evicted.
+    if (records.size() >= kMaxTransientRecordCount &&
+        restoration.writes.contains(records[0].name())) {
+      restoration.writes[kLostRequestsPrefix + pool.get_pool().name] = "";
+    }
+    if (restoration.writes.empty()) continue;
+    if (const auto result = store_.commit_transaction(restoration); !result)
+      return forward_error(result);
   }
-  for (const auto& [key, request] : *requests) writes.erase(kRequestPrefix + key);
-  return write_in_batches(store_, writes);
+  return {};
 }
 
 Result<ChangeExecutor::NameState> ChangeExecutor::read_unlocked_state(const std::string& name,
@@ -196,14 +204,17 @@ Result<ChangeExecutor::NameState> ChangeExecutor::read_unlocked_state(const std:
   SteadyClock::time_point intent_deadline;
   while (true) {
     const auto values = store_.read_keys({make_key(kIntentPrefix, name), kMembershipKey,
-                                          make_key(kVolumePrefix, name), request_key});
+                                          make_key(kVolumePrefix, name), request_key,
+                                          make_response_key(request_id)});
     if (!values) return forward_error(values);
     const StoredValue& intent = values->at(0);
     if (!intent.is_present()) {
       return NameState{.membership = Membership::decode(cluster_file_.load_config(), values->at(1)),
                        .entry = values->at(2),
+                       .request_id = request_id,
                        .request_key = request_key,
-                       .is_applied = values->at(3).is_present()};
+                       .is_applied = values->at(3).is_present(),
+                       .is_answered = values->at(4).is_present()};
     }
     if (std::exchange(awaited_intent, intent.value) != intent.value) {
       intent_deadline = SteadyClock::now() + kIntentTimeout;
@@ -238,6 +249,7 @@ Result<bool> ChangeExecutor::attempt_change(const Change& change, const NameStat
   const Result<LocatedFamily> target = select_target(change, state, timeout);
   if (has_moved(target)) return false;
   if (!target) return forward_error(target);
+  if (target->contents.is_request_applied()) return true;
   if (change.choose_pool && state.membership.config->managers.empty()) {
     const Status status = exclude_other_pools(change.name, target->pool, state.membership, timeout);
     if (!status) return forward_error(status);
@@ -256,6 +268,10 @@ Result<bool> ChangeExecutor::apply_to_target(const Change& change, const NameSta
     *command.mutable_success_record() = make_request_record(state.request_key);
   }
 
+  if (target.contents.has_is_request_applied() && !state.membership.config->managers.empty()) {
+    command.set_request_digest(make_request_digest(state.request_key));
+  }
+
   const std::string intent_key = make_key(kIntentPrefix, change.name);
   const std::string intent =
       nlohmann::json(Intent{change.name, target.pool.get_pool().name, change.kind,
@@ -264,18 +280,46 @@ Result<bool> ChangeExecutor::apply_to_target(const Change& change, const NameSta
   // Another pool may have the name, or the ID of an earlier run of a destructive request.
   const bool needs_every_name = change.choose_pool || is_destructive;
   const uint64_t interruption_count = store_.get_interruption_count();
-  Result<bool> is_committed = store_.commit_transaction(
-      {.expected_revisions = {{intent_key, 0},
-                              {state.request_key, 0},
-                              {kMembershipKey, state.membership.revision},
-                              {make_key(kVolumePrefix, change.name), state.entry.revision}},
-       .writes = {{intent_key, intent}},
-       .needs_every_name = needs_every_name});
+  Transaction transaction{
+      .expected_revisions = {{intent_key, 0},
+                             {state.request_key, 0},
+                             {kMembershipKey, state.membership.revision},
+                             {make_key(kVolumePrefix, change.name), state.entry.revision}},
+      .writes = {{intent_key, intent}},
+      .needs_every_name = needs_every_name};
+  add_request_attempt(transaction, state.request_id);
+  Result<bool> is_committed = store_.commit_transaction(transaction);
   if (needs_every_name && is_committed.value_or(false)) {
     is_committed = witness_intent(intent_key, intent, interruption_count, timeout);
   }
   if (!is_committed || !*is_committed) return is_committed;
-  return send_command(target.pool, command, intent, timeout);
+  Result<bool> was_applied = is_destructive ? find_lost_request(state, timeout) : false;
+  if (was_applied && !*was_applied) return send_command(target.pool, command, intent, timeout);
+  // If the completion fails, a reconciler repeats it.
+  std::ignore = complete_intent(intent, was_applied.has_value(), timeout);
+  return was_applied;
+}
+
+Result<bool> ChangeExecutor::find_lost_request(const NameState& state, Duration timeout) {
+  const Result<StoredValues> pool_names = store_.read_prefix(kLostRequestsPrefix);
+  if (!pool_names) return forward_error(pool_names);
+  std::vector<PoolLocator> pools = state.membership.list_member_pools();
+  std::erase_if(pools,
+                [&](const auto& pool) { return !pool_names->contains(pool.get_pool().name); });
+  if (pools.empty()) return false;
+  Result<bool> is_found = false;
+  proto::Query query;
+  query.set_request_digest(make_request_digest(state.request_key));
+  query.set_volume_name(kRequestPrefix);  // Selects no volume.
+  for (const auto& result : pools_.execute_queries(pools, query, timeout)) {
+    if (result && result->is_request_applied()) return true;
+    if (result) continue;
+    is_found = make_error(result.error().code,
+                          "etcd has lost request IDs within the last day, so the pools must "
+                          "confirm that this request is new: {}",
+                          result.error().message);
+  }
+  return is_found;
 }
 
 Result<bool> ChangeExecutor::witness_intent(const std::string& intent_key,
@@ -330,10 +374,12 @@ Status ChangeExecutor::exclude_other_pools(const std::string& name, const PoolLo
 
 Result<LocatedFamily> ChangeExecutor::select_target(const Change& change, const NameState& state,
                                                     Duration timeout) {
+  const uint64_t digest = make_request_digest(state.request_key);
   std::optional<LocatedFamily> snapshots;
   if (state.entry.is_present()) {
-    auto target = query_target(catalog_.find_member_pool(state.entry.value), change.name, timeout);
-    if (!target) return target;
+    auto target =
+        query_target(catalog_.find_member_pool(state.entry.value), change.name, timeout, digest);
+    if (!target || target->contents.is_request_applied()) return target;
     const auto is_outdated =
         catalog_.wait_for_cutover(change.name, target->pool, target->contents, timeout);
     if (!is_outdated) return forward_error(is_outdated);
@@ -350,15 +396,25 @@ Result<LocatedFamily> ChangeExecutor::select_target(const Change& change, const 
     if (!change.choose_pool) return target;
     if (!target->contents.volumes().empty()) snapshots = *target;
   }
-  return query_target(change.choose_pool(state.membership, snapshots), change.name, timeout);
+  return query_target(change.choose_pool(state.membership, snapshots), change.name, timeout,
+                      digest);
 }
 
 Result<LocatedFamily> ChangeExecutor::query_target(const Result<PoolLocator>& pool,
-                                                   const std::string& name, Duration timeout) {
+                                                   const std::string& name, Duration timeout,
+                                                   uint64_t request_digest) {
   if (!pool) return forward_error(pool);
-  auto family = pools_.query_family(*pool, name, timeout);
+  auto family = pools_.query_family(*pool, name, timeout, request_digest);
   if (!family) return forward_error(family);
   return LocatedFamily{*pool, std::move(*family)};
+}
+
+Result<bool> ChangeExecutor::find_success_record(const PoolLocator& pool,
+                                                 const std::string& request_key, Duration timeout) {
+  const auto replica = pools_.query_pool(pool, kManagerRecordSelector, timeout);
+  if (!replica) return forward_error(replica);
+  return std::ranges::count(replica->manager_records(), request_key, &proto::ManagerRecord::name) !=
+         0;
 }
 
 Status ChangeExecutor::complete_intent(const std::string& encoded_intent,
@@ -368,8 +424,18 @@ Status ChangeExecutor::complete_intent(const std::string& encoded_intent,
   if (pool && !is_applied.has_value()) {
     if (Status fenced = catalog_.fence_pool(*pool, timeout); !fenced) return fenced;
   }
-  const Result<LocatedFamily> target = query_target(pool, intent.name, timeout);
+  const Result<LocatedFamily> target =
+      query_target(pool, intent.name, timeout,
+                   is_applied.value_or(false) ? 0 : make_request_digest(intent.request_key));
   if (!target) return forward_error(target);
+  if (target->contents.is_request_applied()) is_applied = true;
+  // Below feature level 4 a command has no digest. The only update that leaves a record is a
+  // restore.
+  if (!is_applied.has_value() && intent.kind == Change::Kind::kUpdate) {
+    const Result<bool> has_record = find_success_record(*pool, intent.request_key, timeout);
+    if (!has_record) return forward_error(has_record);
+    is_applied = *has_record;
+  }
 
   const std::string intent_key = make_key(kIntentPrefix, intent.name);
   Transaction completion{.expected_values = {{intent_key, encoded_intent}},
@@ -377,7 +443,6 @@ Status ChangeExecutor::complete_intent(const std::string& encoded_intent,
   auto& entry = completion.writes[make_key(kVolumePrefix, intent.name)];
   const bool is_in_cutover = !target->contents.moving_names().empty();
   if (!target->contents.volumes().empty() || is_in_cutover) entry = intent.pool;
-  // An update with an unknown outcome counts as not applied, because repeating it is harmless.
   const bool exists = find_volume_info(target->contents, intent.name) != nullptr;
   if (is_applied.value_or(!is_in_cutover && intent.kind == (exists ? Change::Kind::kCreation
                                                                    : Change::Kind::kDeletion))) {

@@ -35,15 +35,16 @@ class ChangeExecutor {
   Result<bool> is_change_applied(const std::string& name, const std::string& request_id,
                                  Duration timeout);
 
+  // Resolves the intents of request_id, and then tells whether any of its changes was applied.
+  Result<bool> resolve_request(const std::string& request_id, Duration timeout);
+
   // Resolves the intents that are in previous_intents and unchanged, and replaces previous_intents.
   Status resolve_abandoned_intents(StoredValues& previous_intents, Duration timeout);
   // Resolves the intents for pools now, and deletes those for pools that are no longer members.
   // Fails if one of pools has the name of another intent, whose resolution would delete its entry.
   Status resolve_intents(const std::vector<PoolLocator>& pools, Duration timeout);
-  // Stores the request IDs that replicas, the pools' manager records, have and the store lacks.
-  Status restore_request_ids(std::span<const Result<proto::QueryResult>> replicas);
-  // Forgets the request IDs that are older than a day.
-  Status expire_request_ids();
+  // Stores the request IDs that replica, the manager records of pool, has and the store lacks.
+  Status restore_request_ids(const PoolLocator& pool, const proto::QueryResult& replica);
 
  private:
   struct NameState;
@@ -60,6 +61,8 @@ class ChangeExecutor {
   // no longer has the intent. interruption_count is the store's from before it was written.
   Result<bool> witness_intent(const std::string& intent_key, const std::string& encoded_intent,
                               uint64_t interruption_count, Duration timeout);
+  // Asks the pools whose request IDs the store has lost whether they have applied the change.
+  Result<bool> find_lost_request(const NameState& state, Duration timeout);
   Status check_name_is_absent(const std::string& name, const std::vector<PoolLocator>& pools,
                               Duration timeout);
   // Sends the command of a stored intent, and completes that. Returns as attempt_change() does.
@@ -73,7 +76,10 @@ class ChangeExecutor {
   Result<LocatedFamily> select_target(const Change& change, const NameState& state,
                                       Duration timeout);
   Result<LocatedFamily> query_target(const Result<PoolLocator>& pool, const std::string& name,
-                                     Duration timeout);
+                                     Duration timeout, uint64_t request_digest = 0);
+  // Tells whether pool has the success record of request_key.
+  Result<bool> find_success_record(const PoolLocator& pool, const std::string& request_key,
+                                   Duration timeout);
   // is_applied is the answer to the intent's command. Without one, the pool is fenced first.
   Status complete_intent(const std::string& encoded_intent, std::optional<bool> is_applied,
                          Duration timeout);

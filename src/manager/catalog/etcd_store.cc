@@ -6,7 +6,7 @@
 
 #include "config/tls_config.h"
 #include "manager/catalog/key_value_store.h"
-#include "protocol/api/http_client.h"
+#include "protocol/api/etcd_members.h"
 #include "protocol/api/messages.h"
 
 namespace pairstore {
@@ -61,7 +61,8 @@ class EtcdStore final : public KeyValueStore {
   EtcdStore(const ClusterConfig& config, const std::string& manager_name)
       : members_(config.etcd_members),
         identity_(get_tls_options(config, manager_name)),
-        idle_clients_(members_.size()) {
+        idle_clients_(members_.size()),
+        is_verified_(members_.size()) {
     for (EtcdMemberConfig& member : members_) {
       member.address = add_tls_options(config, member.name, member.address);
     }
@@ -136,6 +137,11 @@ class EtcdStore final : public KeyValueStore {
         preferred_index_ = index;
         return reply;
       }
+      is_verified_[index] = false;
+      if (reply.error().code == ErrorCode::kFailedPrecondition) {
+        return make_error(ErrorCode::kUnavailable, "the catalog is unavailable: {}",
+                          reply.error().message);
+      }
       if (attempt + 1 >= members_.size() && std::chrono::steady_clock::now() >= deadline) {
         return make_error(ErrorCode::kUnavailable,
                           "the catalog is unavailable: {} at {}: {}; check that a majority of the "
@@ -160,7 +166,18 @@ class EtcdStore final : public KeyValueStore {
     highest_revision_ = std::max(highest_revision_.load(), reply->store_revision);
   }
 
+  // The members of two clusters would give two managers different catalogs.
+  Status verify_member(size_t index) {
+    if (members_.size() == 1 || is_verified_[index]) return {};
+    const auto client = HttpClient::connect(members_[index].address, kMemberTimeout, &identity_);
+    Status status = client ? check_etcd_member_count(**client, members_[index], members_.size())
+                           : forward_error(client);
+    is_verified_[index] = status.has_value();
+    return status;
+  }
+
   Result<TransactionReply> send_to_member(size_t index, const std::string& body) {
+    if (const Status status = verify_member(index); !status) return forward_error(status);
     Result<std::unique_ptr<HttpClient>> client = acquire_client(index);
     if (!client) return forward_error(client);
     const auto result = (*client)->send_request({.method = "POST",
@@ -196,6 +213,7 @@ class EtcdStore final : public KeyValueStore {
   uint64_t raft_term_ = 0;
   // By member. There is at most one for each calling thread.
   std::vector<std::vector<std::unique_ptr<HttpClient>>> idle_clients_;
+  std::vector<std::atomic<bool>> is_verified_;  // By member, since its last failure.
 };
 
 }  // namespace

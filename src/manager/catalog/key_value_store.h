@@ -43,7 +43,7 @@ class KeyValueStore {
 
   // Reads all keys at one point. The result is in their order.
   virtual Result<std::vector<StoredValue>> read_keys(const std::vector<std::string>& keys) = 0;
-  // The keys of the result lack prefix, which ends with a slash.
+  // The keys of the result lack prefix.
   virtual Result<StoredValues> read_prefix(const std::string& prefix) = 0;
   // Returns false if a revision or value differs. That includes a change by this very transaction,
   // if it was sent again after a lost reply.

@@ -32,8 +32,11 @@ bool needs_new_client(const Result<T>& result) {
 
 }  // namespace
 
-PoolGateway::PoolGateway(std::unique_ptr<UringRuntime> runtime)
-    : runtime_(std::move(runtime)), thread_([this] { runtime_->run(); }) {}
+PoolGateway::PoolGateway(std::unique_ptr<UringRuntime> runtime,
+                         std::function<void(const std::string&)> on_answer)
+    : runtime_(std::move(runtime)),
+      on_answer_(std::move(on_answer)),
+      thread_([this] { runtime_->run(); }) {}
 
 PoolGateway::~PoolGateway() {
   cancel_tasks();
@@ -57,13 +60,19 @@ std::vector<Result<proto::QueryResult>> PoolGateway::query_pools(
 
 std::vector<Result<proto::QueryResult>> PoolGateway::execute_queries(
     const std::vector<PoolLocator>& pools, const proto::Query& query, Duration timeout) {
-  return run_queries<proto::QueryResult>(
+  auto results = run_queries<proto::QueryResult>(
       pools, [&](PoolClient& client) { return client.execute_query(query); }, timeout);
+  for (size_t index = 0; index < pools.size(); ++index) {
+    if (on_answer_ && results[index]) on_answer_(pools[index].get_pool().name);
+  }
+  return results;
 }
 
 std::vector<Result<proto::QueryResult>> PoolGateway::query_families(
-    const std::vector<PoolLocator>& pools, const std::string& name, Duration timeout) {
+    const std::vector<PoolLocator>& pools, const std::string& name, Duration timeout,
+    uint64_t request_digest) {
   proto::Query query;
+  query.set_request_digest(request_digest);
   if (!name.empty()) query.set_volume_name(split_snapshot_name(name).first + kSnapshotSeparator);
   query.set_omits_snapshots(true);
   query.set_required_snapshot_name(name);
@@ -71,8 +80,9 @@ std::vector<Result<proto::QueryResult>> PoolGateway::query_families(
 }
 
 Result<proto::QueryResult> PoolGateway::query_family(const PoolLocator& pool,
-                                                     const std::string& name, Duration timeout) {
-  return std::move(query_families({pool}, name, timeout).front());
+                                                     const std::string& name, Duration timeout,
+                                                     uint64_t request_digest) {
+  return std::move(query_families({pool}, name, timeout, request_digest).front());
 }
 
 std::vector<Result<proto::MoveQueryResult>> PoolGateway::query_moves(
@@ -96,6 +106,7 @@ Status PoolGateway::execute_command(const PoolLocator& pool, const proto::Comman
 
 Status PoolGateway::check_fields_supported(const PoolLocator& pool, const proto::Command& command,
                                            Duration timeout) {
+  if (command.request_digest() != 0) return {};  // The pool has reported feature level 4.
   const std::optional<std::string> field_name = find_field_after_first_release(command);
   if (!field_name) return {};
   // Of all queries, only this one identifies release 0.1.0 in an empty pool. The answer stays

@@ -14,7 +14,9 @@ namespace pairstore {
 // loop thread. A call waits only for the pools that it names.
 class PoolGateway {
  public:
-  explicit PoolGateway(std::unique_ptr<UringRuntime> runtime);
+  // The thread of execute_queries() calls on_answer with the name of each pool that has answered.
+  explicit PoolGateway(std::unique_ptr<UringRuntime> runtime,
+                       std::function<void(const std::string&)> on_answer = nullptr);
   ~PoolGateway();
 
   // Calls start on the event loop thread, and waits for the task that it returns.
@@ -42,11 +44,13 @@ class PoolGateway {
                                                           const proto::Query& query,
                                                           Duration timeout);
   // Queries the family of a volume or snapshot name, or every family if name is empty. Of a
-  // family's snapshots, the result may have only one, and name itself.
+  // family's snapshots, the result may have only one, and name itself. See proto::Query for
+  // request_digest.
   std::vector<Result<proto::QueryResult>> query_families(const std::vector<PoolLocator>& pools,
-                                                         const std::string& name, Duration timeout);
+                                                         const std::string& name, Duration timeout,
+                                                         uint64_t request_digest = 0);
   Result<proto::QueryResult> query_family(const PoolLocator& pool, const std::string& name,
-                                          Duration timeout);
+                                          Duration timeout, uint64_t request_digest = 0);
   // Sends query to all of pools concurrently. The result is in their order.
   std::vector<Result<proto::MoveQueryResult>> query_moves(const std::vector<PoolLocator>& pools,
                                                           const proto::MoveQuery& query,
@@ -91,6 +95,7 @@ class PoolGateway {
                                      const ClientCall<T>& call, Duration timeout);
 
   std::unique_ptr<UringRuntime> runtime_;
+  const std::function<void(const std::string&)> on_answer_;
   // The members up to is_cancelled_ belong to the event loop thread.
   std::map<std::string, std::shared_ptr<PoolClient>> clients_;  // By pool name.
   std::map<std::string, size_t> call_counts_;                   // By pool name.

@@ -90,6 +90,17 @@ Status update_replica(PoolGateway& pools, const PoolLocator& pool,
   return {};
 }
 
+// Assumes that a member pair that the cluster file lacks has as many pools as the largest one.
+size_t estimate_unconfigured_pool_count(const Membership& membership) {
+  size_t pair_count = membership.states.size();
+  size_t max_pool_count = 1;
+  for (const PairConfig& pair : membership.config->pairs) {
+    pair_count -= membership.states.count(pair.name);
+    max_pool_count = std::max(max_pool_count, pair.pools.size());
+  }
+  return pair_count * max_pool_count;
+}
+
 Status find_first_error(const std::vector<Status>& results) {
   const auto failure = std::ranges::find(results, false, &Status::has_value);
   return failure == results.end() ? Status() : *failure;
@@ -172,10 +183,11 @@ Status RecordReplicator::check_capacity(const std::string& key) {
                     key, kMaxKeyCount);
 }
 
-Status RecordReplicator::confirm_records(Duration timeout) {
+Status RecordReplicator::confirm_records(Duration timeout,
+                                         const proto::ManagerRecord& committed_record) {
   Status status;
   for (const Duration attempt_timeout : {std::min(kFirstReplicationTimeout, timeout), timeout}) {
-    auto results = update_replicas(attempt_timeout);
+    auto results = update_replicas(attempt_timeout, committed_record);
     if (!results) return forward_error(results);
     // During an upgrade, changes must succeed as they did before it.
     for (Status& result : *results) {
@@ -210,14 +222,21 @@ Status RecordReplicator::synchronize_if_changed(std::string& synchronized_record
   return status;
 }
 
-Result<std::vector<Status>> RecordReplicator::update_replicas(Duration timeout) {
+Result<std::vector<Status>> RecordReplicator::update_replicas(
+    Duration timeout, const proto::ManagerRecord& committed_record) {
   const Result<Membership> membership = catalog_.read_membership();
   if (!membership) return forward_error(membership);
   const std::vector<PoolLocator> pools = membership->list_member_pools();
-  const auto replicas = pools_.query_pools(pools, kManagerRecordSelector, timeout);
+  auto replicas = pools_.query_pools(pools, kManagerRecordSelector, timeout);
+  *replicas.emplace_back()->add_manager_records() = committed_record;
   const Status restored = restore_records(replicas);
-  const Result<StoredRecords> records = restored ? read_records(store_) : forward_error(restored);
+  Result<StoredRecords> records = restored ? read_records(store_) : forward_error(restored);
   if (!records) return forward_error(records);
+  if (StoredRecord& stored = (*records)[committed_record.name()];
+      stored.get_version() < committed_record.version()) {
+    stored = {.value = {committed_record.value()},
+              .version = {std::to_string(committed_record.version())}};
+  }
   std::vector<Status> results;
   results.reserve(pools.size());
   for (size_t index = 0; index < pools.size(); ++index) {
@@ -225,6 +244,8 @@ Result<std::vector<Status>> RecordReplicator::update_replicas(Duration timeout) 
         replicas[index] ? update_replica(pools_, pools[index], *replicas[index], *records, timeout)
                         : forward_error(replicas[index]));
   }
+  results.resize(pools.size() + estimate_unconfigured_pool_count(*membership),
+                 membership->check_pairs_are_configured());
   return results;
 }
 

@@ -35,16 +35,18 @@ class RecordReplicator {
 
   // Fails if key is new and the pools could not store it, which would fail every synchronization.
   Status check_capacity(const std::string& key);
-  // Succeeds once every read quorum has all current records.
-  Status confirm_records(Duration timeout);
+  // Succeeds once every read quorum has all current records, and committed_record or a later
+  // version of it, even if the store loses that meanwhile.
+  Status confirm_records(Duration timeout, const proto::ManagerRecord& committed_record = {});
   // Reports a pool that does not answer, after it has updated all others.
   Status synchronize_pools(Duration timeout);
   // Does so only if the records differ from synchronized_records, and replaces it after a success.
   Status synchronize_if_changed(std::string& synchronized_records, Duration timeout);
 
  private:
-  // Returns the result for each member pool.
-  Result<std::vector<Status>> update_replicas(Duration timeout);
+  // Returns the result for each member pool, including those that the cluster file lacks.
+  Result<std::vector<Status>> update_replicas(Duration timeout,
+                                              const proto::ManagerRecord& committed_record = {});
 
   KeyValueStore& store_;
   PoolGateway& pools_;

@@ -297,7 +297,8 @@ Task<Result<Move>> begin_move(Runtime& runtime, MoveRequest request) {
     co_return make_error(ErrorCode::kInvalidArgument, "the volumes are already in pool {}",
                          destination_name);
   }
-  Move move{request.source, request.destination, runtime.generate_random() | 1};
+  Move move{request.source, request.destination,
+            request.id != 0 ? request.id : runtime.generate_random() | 1};
   const std::set names(request.volume_names.begin(), request.volume_names.end());
   MoveCommand command;
   MoveCommand::BeginExport& begin = *command.mutable_begin_export();

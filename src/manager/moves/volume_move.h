@@ -19,6 +19,7 @@ struct MoveRequest {
   PoolLocator destination;
   std::vector<std::string> volume_names;  // They switch to the destination at one point.
   uint64_t max_bytes_per_second = 0;      // Of the copy of snapshots. 0 means no limit.
+  uint64_t id = 0;                        // Of a new move. 0 selects a random one.
 };
 
 // Selects one move, or with a move_id of 0 every move of a pool that has not ended.

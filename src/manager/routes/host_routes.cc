@@ -90,7 +90,8 @@ Result<ApiResponse> create_host(Manager& manager, const ApiRequest& request) {
                       "host '{}' already exists; 'pairstore host export' writes its host file",
                       host.name());
   };
-  return respond_with_host(manager.hosts.update_host(created.name(), create, request.timeout));
+  return respond_with_host(
+      manager.hosts.update_host(created.name(), create, request.id, request.timeout));
 }
 
 Result<ApiResponse> change_host(Manager& manager, const ApiRequest& request,
@@ -98,8 +99,8 @@ Result<ApiResponse> change_host(Manager& manager, const ApiRequest& request,
   const auto update_existing = [&update](proto::HostRecord& host) {
     return is_host_deleted(host) ? make_missing_host_error(host.name()) : update(host);
   };
-  return respond_with_host(
-      manager.hosts.update_host(request.parameters.at("name"), update_existing, request.timeout));
+  return respond_with_host(manager.hosts.update_host(request.parameters.at("name"), update_existing,
+                                                     request.id, request.timeout));
 }
 
 // Skips a pool that does not answer. It refuses the writes instead.
@@ -155,11 +156,8 @@ Result<ApiResponse> start_overlap(Manager& manager, const ApiRequest& request) {
   const Status supported =
       manager.hosts.check_third_level("credentials cannot overlap", request.timeout / 2);
   if (!supported) return forward_error(supported);
-  // From the request ID, so that a repeated request recognizes its own credential.
-  const CredentialId new_id = make_id(request.id + generate_random_hex(8));
   return change_host(manager, request, [&](proto::HostRecord& host) -> Status {
     const std::vector<CredentialId> valid_ids = list_valid_credentials(host);
-    if (valid_ids.front() == new_id) return {};
     if (valid_ids.size() > 1) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "host '{0}' already has two valid credentials; run 'pairstore host "
@@ -168,7 +166,7 @@ Result<ApiResponse> start_overlap(Manager& manager, const ApiRequest& request) {
     }
     proto::CredentialAliases& aliases = *host.mutable_aliases();
     aliases.set_credential_id(host.credential_id());
-    aliases.set_current_id(new_id);
+    aliases.set_current_id(make_id(generate_random_hex(8)));
     aliases.set_previous_id(valid_ids.front());
     const absl::Time end_time = absl::Now() + absl::Seconds(duration_seconds.value_or(0) + 1);
     aliases.set_end_unix_seconds(duration_seconds ? absl::ToUnixSeconds(end_time) : 0);
@@ -195,17 +193,17 @@ Result<ApiResponse> delete_host(Manager& manager, const ApiRequest& request) {
     host.clear_allows_multiple_addresses();
     return {};
   };
-  const auto host =
-      manager.hosts.update_host(request.parameters.at("name"), mark_deleted, request.timeout);
+  const auto host = manager.hosts.update_host(request.parameters.at("name"), mark_deleted,
+                                              request.id, request.timeout);
   return make_status_response(host ? Status() : forward_error(host));
 }
 
 Result<ApiResponse> show_host(Manager& manager, const ApiRequest& request) {
-  return respond_with_host(manager.hosts.find_host(request.parameters.at("name")));
+  return respond_with_host(manager.hosts.find_host(request.parameters.at("name"), request.timeout));
 }
 
-Result<ApiResponse> list_hosts(Manager& manager, const ApiRequest& /*request*/) {
-  const Result<HostRecords> records = manager.hosts.list_hosts();
+Result<ApiResponse> list_hosts(Manager& manager, const ApiRequest& request) {
+  const Result<HostRecords> records = manager.hosts.list_hosts(request.timeout);
   if (!records) return forward_error(records);
   Json hosts = Json::array();
   for (const auto& [name, host] : *records) {

@@ -18,8 +18,8 @@ Result<ApiResponse> map_volume(Manager& manager, const ApiRequest& request) {
   command.mutable_map_volume()->set_allows_duplicate_writes(
       body.read_boolean("allow_duplicate_writes").value_or(false));
   const Status status = body.check_keys();
-  const auto host =
-      status ? manager.hosts.find_host(request.parameters.at("host")) : forward_error(status);
+  const auto host = status ? manager.hosts.find_host(request.parameters.at("host"), request.timeout)
+                           : forward_error(status);
   if (!host) return forward_error(host);
   *command.mutable_map_volume()->mutable_host() = *host;
   return change_access(manager, request, command);
@@ -27,7 +27,7 @@ Result<ApiResponse> map_volume(Manager& manager, const ApiRequest& request) {
 
 Result<ApiResponse> unmap_volume(Manager& manager, const ApiRequest& request) {
   // A misspelled name must not look like a successful revocation.
-  const auto host = manager.hosts.find_host(request.parameters.at("host"));
+  const auto host = manager.hosts.find_host(request.parameters.at("host"), request.timeout);
   if (!host) return forward_error(host);
   proto::AccessCommand command;
   command.set_unmap_host_name(host->name());

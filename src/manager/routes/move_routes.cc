@@ -2,6 +2,7 @@
 #include <absl/strings/numbers.h>
 
 #include "config/topology.h"
+#include "manager/catalog/request_records.h"
 #include "manager/moves/snapshot_groups.h"
 #include "manager/routes/volume_queries.h"
 #include "protocol/move_rules.h"
@@ -17,9 +18,13 @@ struct LocatedMove {
   MoveExport state;
 };
 
+std::string format_move_id(const PoolLocator& source, uint64_t move_id) {
+  return fmt::format("{:016x}-{}", move_id, source.get_pool().name);
+}
+
 Json describe_move(const PoolLocator& source, const MoveExport& move) {
   const proto::MoveProgress& progress = move.progress();
-  return {{"id", fmt::format("{:016x}-{}", move.move_id(), source.get_pool().name)},
+  return {{"id", format_move_id(source, move.move_id())},
           {"volumes", std::vector(move.volume_names().begin(), move.volume_names().end())},
           {"source", source.get_pool().name},
           {"destination", move.destination().pool_name()},
@@ -43,15 +48,43 @@ Result<LocatedMove> fetch_move(Manager& manager, const PoolLocator& source, uint
                     move_id);
 }
 
-Result<LocatedMove> fetch_requested_move(Manager& manager, const ApiRequest& request) {
-  const std::string& id = request.parameters.at("id");
+// id is from format_move_id(). The result has no destination.
+Result<Move> parse_move_id(Manager& manager, const std::string& id) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(id, absl::MaxSplits('-', 1));
   const Result<PoolLocator> source = find_pool(manager.cluster_file.load_config(), parts.second);
   uint64_t move_id = 0;
   if (!source || !absl::SimpleHexAtoi(parts.first, &move_id) || move_id == 0) {
     return make_error(ErrorCode::kNotFound, "there is no move '{}'; see GET /v1/moves", id);
   }
-  return fetch_move(manager, *source, move_id, request.timeout);
+  return Move{.source = *source, .id = move_id};
+}
+
+Result<LocatedMove> fetch_move_by_id(Manager& manager, const std::string& id, Duration timeout) {
+  const Result<Move> move = parse_move_id(manager, id);
+  return move ? fetch_move(manager, move->source, move->id, timeout) : forward_error(move);
+}
+
+Result<LocatedMove> fetch_requested_move(Manager& manager, const ApiRequest& request) {
+  return fetch_move_by_id(manager, request.parameters.at("id"), request.timeout);
+}
+
+// Returns the ID that every attempt of the request gives its move, so that source begins it once.
+Result<uint64_t> reserve_move_id(Manager& manager, const ApiRequest& request,
+                                 const PoolLocator& source) {
+  Transaction reservation;
+  add_request_effect(reservation, request.id,
+                     format_move_id(source, std::stoull(generate_random_hex(8), nullptr, 16) | 1U));
+  const Result<bool> is_committed = manager.store->commit_transaction(reservation);
+  const auto id =
+      is_committed ? read_request_effect(*manager.store, request.id) : forward_error(is_committed);
+  if (!id) return forward_error(id);
+  if (id->empty()) return make_error(ErrorCode::kUnavailable, "etcd was restored; retry");
+  const Result<Move> move = parse_move_id(manager, *id);
+  if (!move) return forward_error(move);
+  if (move->source.get_pool().name == source.get_pool().name) return move->id;
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the volumes have left pool {} since the first attempt of this request",
+                    move->source.get_pool().name);
 }
 
 Result<ApiResponse> make_move_response(const Result<LocatedMove>& move) {
@@ -118,6 +151,12 @@ Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
   const std::string target_name = body.read_string("to");
   const std::string scope_name = body.read_string("with_group");
   if (const Status status = body.check_keys({"volumes"}); !status) return forward_error(status);
+  const Result<std::string> earlier_id = read_request_effect(*manager.store, request.id);
+  if (!earlier_id) return forward_error(earlier_id);
+  if (!earlier_id->empty()) {
+    const Result<LocatedMove> earlier = fetch_move_by_id(manager, *earlier_id, request.timeout);
+    if (earlier || earlier.error().code != ErrorCode::kNotFound) return make_move_response(earlier);
+  }
   const auto source = locate_common_pool(manager, parameters.volume_names, request.timeout);
   if (!source) return forward_error(source);
   parameters.source = *source;
@@ -129,7 +168,9 @@ Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
   // Reports an offline destination now, instead of leaving the move to wait for it.
   const auto family =
       manager.pools.query_pool(*destination, parameters.volume_names.front(), request.timeout);
-  if (!family) return forward_error(family);
+  const auto move_id = family ? reserve_move_id(manager, request, *source) : forward_error(family);
+  if (!move_id) return forward_error(move_id);
+  parameters.id = *move_id;
 
   const Result<Move> move = manager.pools.run_task<Move>(
       [&](Runtime& runtime) { return begin_move(runtime, parameters); });
@@ -216,16 +257,19 @@ Result<ApiResponse> drain_pair(Manager& manager, const ApiRequest& request) {
   const auto pools = find_pair_pools(manager.cluster_file.load_config(), name);
   Status status = pools ? manager.catalog.index_pairs(request.timeout) : forward_error(pools);
   if (!status) return forward_error(status);
-  status = manager.catalog.update_membership([&name](Membership& membership) -> Status {
-    if (std::exchange(membership.states[name], PairState::kDraining) == PairState::kUnused) {
-      return make_error(ErrorCode::kFailedPrecondition, "{} is unused; see `pairstore pair list`",
-                        name);
-    }
-    if (!membership.list_member_pools(PairState::kActive).empty()) return {};
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} is the last active pair; add another with `pairstore pair add`", name);
-  });
-  if (status) status = manager.records.confirm_records(request.timeout);
+  status = manager.catalog.update_membership(
+      [&name](Membership& membership) -> Status {
+        if (std::exchange(membership.states[name], PairState::kDraining) == PairState::kUnused) {
+          return make_error(ErrorCode::kFailedPrecondition,
+                            "{} is unused; see `pairstore pair list`", name);
+        }
+        if (!membership.list_member_pools(PairState::kActive).empty()) return {};
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "{} is the last active pair; add another with `pairstore pair add`",
+                          name);
+      },
+      request.id);
+  if (status) status = confirm_membership(manager, request);
   Json groups = Json::array();
   Json recorded_groups = Json::array();
   for (const PoolLocator& pool : *pools) {

@@ -1,4 +1,5 @@
 #include "config/topology.h"
+#include "manager/catalog/request_records.h"
 #include "manager/routes/route.h"
 
 namespace pairstore {
@@ -30,18 +31,20 @@ Result<ApiResponse> add_pair(Manager& manager, const ApiRequest& request) {
   for (const auto& contents : manager.pools.query_families(*pools, "", request.timeout)) {
     if (!contents) return forward_error(contents);
   }
-  Status status = manager.catalog.update_membership([&name](Membership& membership) {
-    PairState& state = membership.states[name];
-    if (state == PairState::kUnused) state = PairState::kIndexing;
-    if (state == PairState::kDraining) state = PairState::kActive;
-    return Status();
-  });
+  Status status = manager.catalog.update_membership(
+      [&name](Membership& membership) {
+        PairState& state = membership.states[name];
+        if (state == PairState::kUnused) state = PairState::kIndexing;
+        if (state == PairState::kDraining) state = PairState::kActive;
+        return Status();
+      },
+      request.id);
   // A volume that moves here keeps only the mappings of hosts that the pool knows. The error can be
   // of any pool, and the reconciler retries it.
   std::ignore = manager.hosts.synchronize_pools(request.timeout);
   manager.placer.refresh_samples();
   if (status) status = manager.catalog.index_pairs(request.timeout);
-  if (status) status = manager.records.confirm_records(request.timeout);
+  if (status) status = confirm_membership(manager, request);
   // Reports the pair's volumes whose names are in use elsewhere.
   if (status) status = manager.catalog.synchronize_pools(*pools, request.timeout);
   return make_status_response(status);
@@ -86,19 +89,21 @@ Status check_pair_is_empty(Manager& manager, const std::vector<PoolLocator>& poo
 Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
   const std::string& name = request.parameters.at("name");
   const auto pools = find_pair_pools(manager.cluster_file.load_config(), name);
-  const Status status = manager.catalog.update_membership([&](Membership& membership) -> Status {
-    const PairState state = std::exchange(membership.states[name], PairState::kUnused);
-    // The operator has given up a pair that is no longer in the cluster file.
-    if (!pools) return state == PairState::kUnused ? forward_error(pools) : Status();
-    if (state == PairState::kUnused) return {};
-    if (state == PairState::kDraining) {
-      return check_pair_is_empty(manager, *pools, request.timeout);
-    }
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{0} is {1}; run `pairstore pair drain {0}` first", name,
-                      format_pair_state(state));
-  });
-  return make_status_response(status ? manager.records.confirm_records(request.timeout) : status);
+  const Status status = manager.catalog.update_membership(
+      [&](Membership& membership) -> Status {
+        const PairState state = std::exchange(membership.states[name], PairState::kUnused);
+        // The operator has given up a pair that is no longer in the cluster file.
+        if (!pools) return state == PairState::kUnused ? forward_error(pools) : Status();
+        if (state == PairState::kUnused) return {};
+        if (state == PairState::kDraining) {
+          return check_pair_is_empty(manager, *pools, request.timeout);
+        }
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "{0} is {1}; run `pairstore pair drain {0}` first", name,
+                          format_pair_state(state));
+      },
+      request.id);
+  return make_status_response(status ? confirm_membership(manager, request) : status);
 }
 
 Result<ApiResponse> rebuild_catalog(Manager& manager, const ApiRequest& request) {
@@ -113,6 +118,11 @@ Result<ApiResponse> rebuild_catalog(Manager& manager, const ApiRequest& request)
 }
 
 }  // namespace
+
+Status confirm_membership(Manager& manager, const ApiRequest& request) {
+  const Status status = manager.records.confirm_records(request.timeout);
+  return status ? check_request_effect(*manager.store, request.id) : status;
+}
 
 std::vector<Route> list_pair_routes() {
   return {{"GET", "/v1/pairs", Role::kReadOnly, list_pairs},

@@ -26,6 +26,9 @@ Result<std::string> find_earlier_use(Manager& manager, const PoolLocator& pool, 
   if (!membership) return forward_error(membership);
   const std::string& pair_name = pool.get_pair().name;
   const PairState state = membership->get_state(pair_name);
+  if (state != PairState::kUnused && manager.known_pools.contains_pool(pool.get_pool().name)) {
+    return "it has answered this manager";
+  }
   if (state != PairState::kActive && state != PairState::kDraining) return "";
   // A pool that was added to a pair in service has siblings.
   const auto siblings = find_pair_pools(*pool.cluster, pair_name);

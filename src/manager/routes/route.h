@@ -14,6 +14,7 @@ struct Route {
   // Runs on one of many threads, and may block.
   Result<ApiResponse> (*handle)(Manager& manager, const ApiRequest& request);
   std::vector<std::string_view> query_parameters = {};  // Under /v1, any other is refused.
+  bool has_secret_response = false;  // A success is then not recorded in the store.
 };
 
 std::vector<Route> list_volume_routes();
@@ -44,6 +45,9 @@ Result<ApiResponse> refuse_options(Manager& manager, const ApiRequest& request) 
   }
   return kHandle(manager, request);
 }
+
+// Succeeds once no restore of the store can undo the request's update of the membership.
+Status confirm_membership(Manager& manager, const ApiRequest& request);
 
 // Returns an empty object, or the error.
 Result<ApiResponse> make_status_response(const Status& status);

@@ -52,8 +52,10 @@ Result<Json> send_api_request(const ClusterConfig& config, ApiRequest request) {
     if (response) return parse_response(*response);
     failures += response.error().message + "; ";
   }
-  return make_error(ErrorCode::kUnavailable,
-                    "no manager answered: {}start one with `pairstore manager NODE`", failures);
+  return make_error(
+      ErrorCode::kUnavailable, "no manager answered: {}start one with `pairstore manager NODE`{}",
+      failures,
+      request.method == "GET" ? "" : "; one that has received the change may still apply it");
 }
 
 }  // namespace pairstore

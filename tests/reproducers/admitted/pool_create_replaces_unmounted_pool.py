@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`pool create` refuses a pool that has existed unless --recreate is given, and an emptied etcd
 loses no pair membership.
 

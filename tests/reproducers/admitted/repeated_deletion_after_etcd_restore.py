@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """For a day, repeating a successful change with its Idempotency-Key has no effect.
 
 Case: a volume is deleted with a key, and a new volume of that name is written. 256 other volumes of

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """etcd members that are added to a running member form a second cluster.
 
 Promise: no name is duplicated and no revoked credential is revived. docs/cluster.md: list three or

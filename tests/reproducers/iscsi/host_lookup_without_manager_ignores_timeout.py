@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Without managers, a pause of over 1 s makes a registered host look unregistered.
 
 Promise: during a takeover no request is answered wrongly, volume commands wait for 15 s, and a name

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Of concurrent creations of one name at most one succeeds, also without managers.
 
 With a cluster file that has no managers, six `host create` commands for one name run at once.

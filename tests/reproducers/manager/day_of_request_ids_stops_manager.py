@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A manager catches up after a restart, in a cluster of 9,000 volumes.
 
 etcd keeps one `requests/` key for each change of the last day. One snapshot per volume and hour

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """An unauthenticated client learns no node or pool name, and gets status 401.
 
 pair0 is down and the manager has restarted. A request with the invalid token "x~y" gets a response

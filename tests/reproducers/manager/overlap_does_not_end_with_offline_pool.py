@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A revocation applies to the pools that answer, and a timed overlap ends.
 
 A host with a volume on pair0 is rotated with `--overlap 10s`. An unrelated pair is down, and the

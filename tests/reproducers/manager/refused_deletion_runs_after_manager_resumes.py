@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A change that a manager's failure interrupts has one outcome.
 
 `volume delete` runs with two managers. The first freezes just after it has answered the command's

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """For a day, repeating a successful change with its Idempotency-Key has no effect.
 
 Each change below succeeds, another change follows, and the first is repeated with its key.

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Repeating a change that was applied, with its Idempotency-Key, has no effect.
 
 Two shelves stall for 3 s, so a snapshot restore gets status 504. The pool applies it when they

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A restored etcd answers 503 until it has caught up, never "does not exist".
 
 etcd is backed up during a resize of a volume, which later moves to pair1. etcd is restored while

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """An emptied etcd revives no token or credential whose revocation succeeded.
 
 `token revoke` and `host delete` have committed their changes to etcd, and are waiting for a slow

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A change that a manager's failure interrupts is finished exactly once.
 
 One `host rotate` command runs with two managers. The first manager freezes just after it has

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Once a revocation has returned with status 0, no request of the host starts.
 
 A pair has been added through one manager, and the other manager's cluster file does not list it

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A full log file system stops no I/O, and audit records are not lost unreported.
 
 The standard error of the controllers and the manager's directory, with its audit.log, are on a file

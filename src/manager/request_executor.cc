@@ -1,0 +1,102 @@
+#include "manager/request_executor.h"
+
+#include "manager/catalog/request_records.h"
+#include "telemetry/audit/audit_log.h"
+
+namespace pairstore {
+namespace {
+
+constexpr int kMinServerErrorStatus = 500;
+// Far below etcd's limit on a request. A larger response is computed again for a repetition.
+constexpr size_t kMaxRecordedBodySize = 256 * kKiB;
+constexpr size_t kMaxHandlerCallCount = 8;
+
+// A recorded response is valid even in a restored store, and `pool create` must work while no pool
+// answers. So the responses do not wait for the store to catch up.
+class RequestAttempt {
+ public:
+  RequestAttempt(Manager& manager, const Route& route, const ApiRequest& request)
+      : manager_(manager), route_(route), request_(request) {}
+
+  // Returns nullopt if another attempt has interfered, and this must be called again.
+  Result<std::optional<ApiResponse>> compute_response() {
+    const Result<StoredValue> recorded = manager_.unrecovered_store.read_key(response_key_);
+    if (!recorded) return forward_error(recorded);
+    if (recorded->is_present()) {
+      const Json record = Json::parse(recorded->value);
+      return ApiResponse{.status = record.at("status"), .body = record.at("body")};
+    }
+    const Result<ApiResponse> response = route_.handle(manager_, request_);
+    if (response) return record_success(*response);
+    if (response.error().code == make_answered_error().error().code) return std::nullopt;
+    if (make_error_response(response.error()).status >= kMinServerErrorStatus) {
+      return forward_error(response);
+    }
+    return record_refusal(response.error());
+  }
+
+ private:
+  // If the response is not recorded, the request's effect still keeps it from running again.
+  std::optional<ApiResponse> record_success(const ApiResponse& response) {
+    if (route_.has_secret_response || response.body.size() > kMaxRecordedBodySize) return response;
+    if (!record_response(response, {}).value_or(true)) return std::nullopt;
+    return response;
+  }
+
+  // Another attempt may have applied the request since the handler looked, or be about to.
+  Result<std::optional<ApiResponse>> record_refusal(Error refusal) {
+    const Result<StoredValue> effect = manager_.unrecovered_store.read_key(effect_key_);
+    if (!effect) return forward_error(effect);
+    const Result<bool> has_changed_volume =
+        effect->is_present() ? manager_.changes.resolve_request(request_.id, request_.timeout)
+                             : false;
+    if (!has_changed_volume) return forward_error(has_changed_volume);
+    const bool has_effect = *has_changed_volume || !effect->value.empty();
+    if (has_effect && !std::exchange(has_seen_effect_, true)) return std::nullopt;
+    if (*has_changed_volume) refusal.message.insert(0, "the request has had an effect, but now ");
+    const ApiResponse response = make_error_response(refusal);
+    const Result<bool> is_recorded =
+        record_response({.status = response.status, .body = mask_tokens(response.body)},
+                        {.expected_revisions = {{effect_key_, effect->revision}}});
+    if (!is_recorded) return forward_error(is_recorded);
+    if (!*is_recorded) return std::nullopt;
+    return response;
+  }
+
+  Result<bool> record_response(const ApiResponse& response, Transaction transaction) {
+    transaction.expected_revisions[response_key_] = 0;
+    transaction.writes[response_key_] =
+        format_json({{"status", response.status}, {"body", response.body}});
+    transaction.writes[effect_key_] = std::nullopt;
+    return manager_.unrecovered_store.commit_transaction(transaction);
+  }
+
+  Manager& manager_;
+  const Route& route_;
+  const ApiRequest& request_;
+  const std::string response_key_ = make_response_key(request_.id);
+  const std::string effect_key_ = kRequestEffectPrefix + request_.id;
+  bool has_seen_effect_ = false;  // Before the last call of the handler.
+};
+
+}  // namespace
+
+Result<ApiResponse> execute_request(Manager& manager, const Route& route, ApiRequest request) {
+  if (request.method == "GET") return route.handle(manager, request);
+  if (request.id.empty()) {
+    // No client can repeat it, but the manager repeats a transaction whose reply is lost.
+    request.id = generate_random_hex(16);
+    return route.handle(manager, request);
+  }
+  RequestAttempt attempt(manager, route, request);
+  for (size_t count = 0; count < kMaxHandlerCallCount; ++count) {
+    const Result<std::optional<ApiResponse>> response = attempt.compute_response();
+    if (!response) return forward_error(response);
+    if (response->has_value()) return **response;
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "other attempts with the same {} keep interrupting the request; retry later",
+                    kRequestIdHeader);
+}
+
+}  // namespace pairstore
