@@ -55,10 +55,11 @@ Result<proto::HostRecord> apply_update(const HostRecords& hosts, const std::stri
   if (status) status = check_unique_initiator_names(hosts, host);
   if (!status) return forward_error(status);
   // The time matters only if the store has lost a version that just an offline pool has. The end of
-  // an overlap yields to such a version, which may be a revocation.
-  host.set_version(previous.version() + 1);
-  if (!is_host_deleted(host) && is_overlap_end(previous, host)) return host;
-  host.set_version(std::max<uint64_t>(host.version(), absl::ToUnixMicros(absl::Now())));
+  // an overlap yields to such a version, which may be a revocation, and to any concurrent change.
+  const bool has_only_ended_overlap = !is_host_deleted(host) && is_overlap_end(previous, host);
+  host.set_version(has_only_ended_overlap ? previous.version() + 1
+                                          : std::max<uint64_t>(previous.version() + 2,
+                                                               absl::ToUnixMicros(absl::Now())));
   return host;
 }
 

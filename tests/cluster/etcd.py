@@ -13,7 +13,9 @@ MAX_TRANSACTION_SIZE = 128
 # The first operation of a transaction that has this kind and a key with this substring names it.
 STEP_OPERATIONS = (("request_put", b"/intents/", "intent"),
                    ("request_delete_range", b"/intents/", "completion"),
-                   ("request_put", b"/volumes/", "entry"))
+                   ("request_put", b"/volumes/", "entry"),
+                   ("request_put", b"/request-effects/", "effect"),
+                   ("request_put", b"/responses/", "response"))
 
 
 def send_range_request(cluster, method, prefix):

@@ -31,18 +31,21 @@ def start_second_manager(cluster, port):
     cluster.run_dev("start", "manager2")
 
 
+def restart_manager_with_proxy(cluster, proxy):
+    """A manager reads the addresses of etcd only when it starts."""
+    config_text = cluster.config_path.read_text()
+    cluster.run_dev("kill", "manager")
+    cluster.config_path.write_text(
+        config_text.replace(proxy.etcd_address, f"127.0.0.1:{proxy.server_port}"))
+    cluster.run_dev("start", "manager")
+    cluster.config_path.write_text(config_text)
+
+
 @contextlib.contextmanager
 def run_until_step(cluster, step, command):
     """Run command until the first manager reaches step. Yield the proxy and a future result."""
-    etcd_address = get_address(cluster, "etcd")
-    config_text = cluster.config_path.read_text()
-    with EtcdProxy(etcd_address) as proxy, ThreadPoolExecutor() as executor:
-        # A manager reads the addresses of etcd only when it starts.
-        cluster.run_dev("kill", "manager")
-        cluster.config_path.write_text(
-            config_text.replace(etcd_address, f"127.0.0.1:{proxy.server_port}"))
-        cluster.run_dev("start", "manager")
-        cluster.config_path.write_text(config_text)
+    with EtcdProxy(get_address(cluster, "etcd")) as proxy, ThreadPoolExecutor() as executor:
+        restart_manager_with_proxy(cluster, proxy)
         proxy.hold_at(step)
         result = executor.submit(cluster.run, *command.split(), expected_status=None)
         try:

@@ -26,17 +26,17 @@ Result<std::string> find_earlier_use(Manager& manager, const PoolLocator& pool, 
   if (!membership) return forward_error(membership);
   const std::string& pair_name = pool.get_pair().name;
   const PairState state = membership->get_state(pair_name);
-  if (state != PairState::kUnused && manager.known_pools.contains_pool(pool.get_pool().name)) {
-    return "it has answered this manager";
-  }
-  if (state != PairState::kActive && state != PairState::kDraining) return "";
+  if (state == PairState::kUnused) return "";
+  const bool is_known = manager.known_pools.contains_pool(pool.get_pool().name);
+  const std::string own_evidence = is_known ? "it has answered this manager" : "";
+  if (state == PairState::kIndexing) return own_evidence;
   // A pool that was added to a pair in service has siblings.
   const auto siblings = find_pair_pools(*pool.cluster, pair_name);
   if (!siblings) return forward_error(siblings);
   for (const PoolLocator& sibling : *siblings) {
     const Result<bool> exists = is_existing_pool(manager, sibling, timeout);
     if (!exists) return forward_error(exists);
-    if (*exists) return "";
+    if (*exists) return own_evidence;
   }
   return fmt::format("{} is {}", pair_name, format_pair_state(state));
 }
