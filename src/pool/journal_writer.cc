@@ -14,6 +14,9 @@ constexpr uint64_t kMaxExtraGenerationCount = 48;
 // For the boundary, lifetime, writer, result and session expiry records that can accompany a
 // request's record.
 constexpr uint64_t kReservedBytes = kBlockSize;
+// The disk log pads each request's records to a block.
+constexpr uint64_t kMaxDeletionReserveBytes = 16 * kBlockSize;
+constexpr uint64_t kDeletionReserveDivisor = 64;
 
 // A record of a few bytes can leave two blocks for the checkpoint to complete.
 uint64_t get_generation_size(const JournalGeneration& generation, uint64_t end_offset) {
@@ -79,8 +82,12 @@ uint64_t JournalWriter::get_available_bytes() const {
   return std::max(ring_.get_free_bytes(), kReservedBytes) - kReservedBytes;
 }
 
-bool JournalWriter::has_space(uint64_t payload_size) const {
-  return ring_.get_append_size(payload_size) <= get_available_bytes();
+bool JournalWriter::has_space(uint64_t payload_size, bool is_for_deletion) const {
+  const uint64_t reserve_bytes =
+      is_for_deletion
+          ? 0
+          : std::min(kMaxDeletionReserveBytes, ring_.get_capacity() / kDeletionReserveDivisor);
+  return ring_.get_append_size(payload_size) + reserve_bytes <= get_available_bytes();
 }
 
 uint64_t JournalWriter::get_checkpoint_size() const {

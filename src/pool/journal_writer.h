@@ -15,7 +15,8 @@ class JournalWriter {
   // The space that requests may still use.
   [[nodiscard]] uint64_t get_available_bytes() const;
   // If false, a sealed generation exists, whose checkpoint will free space.
-  [[nodiscard]] bool has_space(uint64_t payload_size) const;
+  // The last part of the ring is only for deletions, which may be what lets checkpoints succeed.
+  [[nodiscard]] bool has_space(uint64_t payload_size, bool is_for_deletion = false) const;
 
   // The backlog that the next checkpoint removes, and at least that of one full generation.
   [[nodiscard]] uint64_t get_checkpoint_size() const;

@@ -29,6 +29,7 @@ struct PendingRead : std::enable_shared_from_this<PendingRead> {
   // If is_only_part, nothing else writes to read.blocks, so the store's thread also decrypts them.
   void start_store_read(StoreRead store_read, bool is_only_part) {
     ++part_count;
+    store_read.is_for_checkpoint = read.lost_sectors != nullptr;
     if (is_only_part && !read.ciphers.empty()) {
       store_read.transform = [this](size_t thread_index) { decrypt_blocks(thread_index); };
     }

@@ -27,7 +27,8 @@ SectorMask get_absent_sectors(const BlockRefs& refs);
 // Reads sectors from the journal where it has them, and otherwise from the store. on_complete may
 // run inside the call. Returns the journal offset that must be committed before the data is valid.
 // A damaged journal sector is awaited until it is repaired or known to be lost.
-// The journal's sectors are in read.blocks even if a read of the store fails.
+// The journal's sectors are in read.blocks even if a read of the store fails. A host's read that
+// fails with kUnavailable needs an absent disk, and must be started again.
 uint64_t read_sectors(const PoolState& state, Store& store, const SectorRead& read,
                       Callback<Status> on_complete);
 

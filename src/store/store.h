@@ -20,6 +20,8 @@
 namespace pairstore {
 
 inline constexpr size_t kMaxStoreRootSize = 56 * kKiB;
+// The pause between the attempts of a read that needs an absent disk.
+inline constexpr Duration kUnavailableReadRetryDelay = std::chrono::milliseconds(250);
 
 // Bounds a pool's used bytes plus the blocks that its journal holds. The excess over the capacity
 // lets a full pool be overwritten.
@@ -55,7 +57,9 @@ struct StoreRead {
   // Optional. If the read succeeds, it runs before on_complete, possibly on another thread. Its
   // argument is 0 on the caller's thread, and up to Store::get_reader_count() on the others.
   Callback<size_t /*thread_index*/> transform;
+  // kUnavailable means that the blocks need an absent disk. The caller then looks them up again.
   Callback<Status> on_complete;
+  bool is_for_checkpoint = false;  // Otherwise kUnavailable can be delayed, to pace the retries.
 };
 
 struct BlockWrite {
@@ -139,6 +143,8 @@ struct StoreAppendedBytes {
 struct StoreUsage {
   uint64_t used_bytes = 0;      // Counted against the pool's capacity.
   uint64_t degraded_bytes = 0;  // Data that has less than its full redundancy.
+  // The largest capacity for which the disks have space. The configured one can be higher.
+  uint64_t max_capacity_bytes = UINT64_MAX;
   StoreAppendedBytes appended_bytes;
 };
 
@@ -146,7 +152,8 @@ struct StoreUsage {
 // exists implicitly and reads as zeros where unwritten.
 //
 // A Store lives for one ownership epoch and can be destroyed between any two events, after the
-// tasks that it returned. While too few disks are available, operations wait instead of failing.
+// tasks that it returned. While too few disks are available for a checkpoint, operations wait
+// instead of failing.
 class Store {
  public:
   virtual ~Store() = default;
@@ -250,6 +257,8 @@ struct StoreEnvironment {
   // Set by the store for its SegmentArray: a scrub or rebuild has found rows with more damaged
   // columns than parity among the block addresses from begin to end.
   std::function<void(uint64_t begin, uint64_t end)> on_lost_rows = [](uint64_t, uint64_t) {};
+  // Likewise. If it returns true, a read that waits for an absent disk fails with kUnavailable.
+  std::function<bool()> should_cancel_waiting_reads = [] { return false; };
 };
 
 }  // namespace pairstore

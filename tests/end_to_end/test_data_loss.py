@@ -4,9 +4,10 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import nbd
 import pytest
 
-from harness.cluster import CONTROLLERS, WATCHDOGS
+from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS
 from harness.damaged_pool import (
     BLOCK_SIZE, CONTENTS, LOST_OFFSET, MIB, SECTOR_SIZE, SETTINGS, VOLUME, DamagedPool
 )
@@ -87,6 +88,32 @@ def test_pool_opens_when_its_manifest_returns(cluster, pool):
     assert pool.get_status()["state"] == "offline"
     pool.restore_rows()
     cluster.wait_for_pools(state="online")
+    pool.expect_no_loss()
+
+
+def test_read_that_needs_an_absent_shelf_outlasts_checkpoints(cluster, pool, start_gateway):
+    [row_offset] = pool.find_rows(DATA_KIND, lambda tag: tag[2:] == (0, LOST_OFFSET // BLOCK_SIZE))
+    cluster.run("snapshot", "create", f"{VOLUME}@before")
+    snapshot = start_gateway(f"{VOLUME}@before").connect(f"{VOLUME}@before")
+    # The row then lacks both columns of two shelves.
+    pool.paths = pool.paths[:2]
+    pool.damage_rows({row_offset})
+    cluster.run_dev("kill", SHELVES[1])
+    buffer = nbd.Buffer(MIB)
+    read = snapshot.aio_pread(buffer, 0)
+    generator = random.Random(5)
+    pool.write(LOST_OFFSET + SECTOR_SIZE, b"s" * SECTOR_SIZE)
+    for index in range(8):
+        pool.write((1 + index) * MIB, generator.randbytes(MIB))
+        pool.wait_for_checkpoint()
+    snapshot.poll(100)
+    assert not snapshot.aio_command_completed(read)
+    assert pool.list_losses() == []
+
+    cluster.run_dev("start", SHELVES[1])
+    while not snapshot.aio_command_completed(read):
+        snapshot.poll(-1)
+    assert buffer.to_bytearray() == CONTENTS[:MIB]
     pool.expect_no_loss()
 
 

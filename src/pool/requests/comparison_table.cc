@@ -11,6 +11,10 @@ bool is_same_request(const RequestContext& first, const RequestContext& second) 
          first.request.sequence_number == second.request.sequence_number;
 }
 
+bool needs_absent_disk(const std::optional<Status>& status) {
+  return status && !*status && status->error().code == ErrorCode::kUnavailable;
+}
+
 }  // namespace
 
 bool ComparisonTable::is_range_locked(const RequestContext& context) const {
@@ -26,7 +30,8 @@ std::optional<ComparisonTable::Outcome> ComparisonTable::compare_range(
   if (comparison == comparisons_.end()) comparison = comparisons_.insert(comparison, {context});
   // The lock does not hold off a restore.
   const uint64_t content_id = get_identity(volume).content_id();
-  if (std::exchange(comparison->content_id, content_id) != content_id || !comparison->read) {
+  if (std::exchange(comparison->content_id, content_id) != content_id || !comparison->read ||
+      needs_absent_disk(comparison->read->status)) {
     start_read(*comparison);
   }
   RangeRead& read = *comparison->read;

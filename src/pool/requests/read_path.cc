@@ -21,6 +21,10 @@ void ReadPath::handle_read(const RequestContext& context) {
   const uint64_t buffer_size = get_block_range(request).block_count * kBlockSize;
   const auto reply = std::make_shared<ReadReply>(context, buffer_size);
   const auto on_complete = [this, reply](const Status& status) {
+    if (!status && status.error().code == ErrorCode::kUnavailable) {
+      handle_read(reply->context);  // With a new reply, because it can see later records.
+      return;
+    }
     if (!status) {
       replies_.set_read_result(reply, forward_error(status));
       return;

@@ -179,7 +179,11 @@ Attempt Scheduler::try_start_request(QueuedRequest& request, VolumeLimit* limit,
   // 1. Its turn, if it competes with the waiting requests for a window or for the journal's space.
   const bool is_heavy = loads_.has_lighter_neighbour(context.request.volume_id, cost);
   const bool is_overtaking = is_arrival && !resource.queue.is_empty();
-  if (is_overtaking && (is_heavy || resource.is_stopped) && !resource.queue.is_next(request)) {
+  // The requests that wait for the journal's space may need a deletion in order to get it.
+  const bool is_urgent = resource.is_stopped && !is_paused_ && cost.uses_journal &&
+                         WritePath::is_for_deletion(context, request.payload.get_bytes());
+  if (is_overtaking && !is_urgent && (is_heavy || resource.is_stopped) &&
+      !resource.queue.is_next(request)) {
     return {Attempt::kSkip};
   }
 
@@ -196,7 +200,7 @@ Attempt Scheduler::try_start_request(QueuedRequest& request, VolumeLimit* limit,
   }
 
   // 3. The journal's drain rate, and a move of the volume.
-  if (cost.uses_journal) {
+  if (cost.uses_journal && !is_urgent) {
     if (const auto attempt = check_journal(request, is_overtaking, is_heavy && cost.is_bulk_write))
       return *attempt;
   }

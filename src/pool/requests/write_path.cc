@@ -63,7 +63,7 @@ bool WritePath::try_answer_without_record(const RequestContext& context) {
 
 AdmissionResult WritePath::try_execute(const RequestContext& context, ByteSpan payload) {
   const HostOpcode opcode = context.request.opcode;
-  if (!has_journal_space(opcode, payload)) {
+  if (!has_journal_space(context, payload)) {
     record_probe("write.journal_full");
     return AdmissionResult::kPoolMustWait;
   }
@@ -76,7 +76,7 @@ AdmissionResult WritePath::try_execute(const RequestContext& context, ByteSpan p
     return AdmissionResult::kAdmitted;
   }
   if (sessions_.get_bindings().record_change(context.request) &&
-      !has_journal_space(opcode, payload)) {
+      !has_journal_space(context, payload)) {
     return AdmissionResult::kPoolMustWait;
   }
   return opcode == HostOpcode::kCommand ? try_execute_command(context, payload)
@@ -221,16 +221,26 @@ std::optional<AdmissionResult> WritePath::arbitrate_claim(const RequestContext& 
   if (!*is_replaced) return std::nullopt;
   audit_change(context, fmt::format("attach {}, taking it from an earlier boot",
                                     state_.get_catalog().find_by_id(volume_id)->name()));
-  if (has_journal_space(context.request.opcode, payload)) return std::nullopt;
+  if (has_journal_space(context, payload)) return std::nullopt;
   return AdmissionResult::kPoolMustWait;
 }
 
-bool WritePath::has_journal_space(HostOpcode opcode, ByteSpan payload) const {
+bool WritePath::is_for_deletion(const RequestContext& context, ByteSpan payload) {
+  if (context.credential_id != kAdministratorCredentialId) return false;
+  if (context.request.opcode == HostOpcode::kOpenSession) return true;
+  if (context.request.opcode != HostOpcode::kCommand) return false;
+  const auto command = parse_message<proto::Command>(payload);
+  return command && (command->has_delete_volume() || command->has_delete_snapshot());
+}
+
+bool WritePath::has_journal_space(const RequestContext& context, ByteSpan payload) const {
+  const HostOpcode opcode = context.request.opcode;
   // A record before a command can move the command's record past the end of the ring.
   if (opcode == HostOpcode::kChangePersistentReservation) {
     return writer_.has_space(2 * (payload.size() + PersistentReservationHandler::kMaxSenderSize));
   }
-  return writer_.has_space(has_write_data(opcode) ? payload.size() : 2 * payload.size());
+  return writer_.has_space(has_write_data(opcode) ? payload.size() : 2 * payload.size(),
+                           is_for_deletion(context, payload));
 }
 
 void WritePath::audit_change(const RequestContext& context, std::string action) const {

@@ -37,6 +37,9 @@ class WritePath {
   // retries after the next checkpoint, lookup of the SpaceAccount or change of the ComparisonTable.
   AdmissionResult try_execute(const RequestContext& context, ByteSpan payload);
 
+  // True for a deletion, and for an administrator's session, which may be about to send one.
+  [[nodiscard]] static bool is_for_deletion(const RequestContext& context, ByteSpan payload);
+
   [[nodiscard]] uint64_t get_duplicate_count() const { return duplicate_count_; }
 
  private:
@@ -53,7 +56,7 @@ class WritePath {
   // result if the request must not be executed now.
   std::optional<AdmissionResult> arbitrate_claim(const RequestContext& context, VolumeId volume_id,
                                                  ByteSpan payload);
-  [[nodiscard]] bool has_journal_space(HostOpcode opcode, ByteSpan payload) const;
+  [[nodiscard]] bool has_journal_space(const RequestContext& context, ByteSpan payload) const;
   void audit_change(const RequestContext& context, std::string action) const;
   void refuse_request(const RequestContext& context, const Error& error);
   // Sends status once every record that has been appended so far is committed.

@@ -57,7 +57,7 @@ Result<AdmissionResult> SpaceAccount::try_allocate(RecordHeader& header) {
   if (header.allocation_bytes == 0) return AdmissionResult::kAdmitted;
   const uint64_t used_bytes = store_.get_used_bytes();
   const uint64_t journal_bytes = state_.get_allocation_bytes();
-  const uint64_t allocation_limit = get_allocation_limit(pool_.capacity_bytes);
+  const uint64_t allocation_limit = get_allocation_limit(capacity_bytes_);
   if (used_bytes + journal_bytes + header.allocation_bytes >
       std::max(allocation_limit, used_bytes + kMinCheckpointBytes)) {
     request_urgent_checkpoint();
@@ -79,7 +79,7 @@ Result<AdmissionResult> SpaceAccount::try_allocate(RecordHeader& header) {
   if (promise != nullptr) balance_bytes += static_cast<int64_t>(promise->unused_bytes);
   // A trim must be able to free space although its first and last blocks are shared.
   if (header.type == RecordType::kZero) {
-    balance_bytes += static_cast<int64_t>(allocation_limit - pool_.capacity_bytes) / 2;
+    balance_bytes += static_cast<int64_t>(allocation_limit - capacity_bytes_) / 2;
   }
   const int64_t available_bytes =
       balance_bytes - static_cast<int64_t>(journal_bytes - total_discount_.overwrite_bytes -
@@ -119,7 +119,7 @@ Result<AdmissionResult> SpaceAccount::try_admit_command(FlowId flow_id,
   const uint64_t blocked_offset = block_flow(flow_id);
   const bool may_fit =
       *added_bytes <= free_bytes && state_.get_ring().get_tail().offset < blocked_offset;
-  if (may_fit || (*added_bytes <= pool_.capacity_bytes && may_journal_free_space(blocked_offset)) ||
+  if (may_fit || (*added_bytes <= capacity_bytes_ && may_journal_free_space(blocked_offset)) ||
       release_snapshots_for_command(command, *added_bytes + growth_bytes - free_bytes)) {
     request_urgent_checkpoint();
     return AdmissionResult::kFlowMustWait;
@@ -128,9 +128,10 @@ Result<AdmissionResult> SpaceAccount::try_admit_command(FlowId flow_id,
   record_probe("space.promise_refused");
   return make_error(ErrorCode::kNoSpace,
                     "pool {} has {} free, and this would reserve {} more; {}delete volumes or "
-                    "snapshots, or end a reservation with 'pairstore volume reserve NAME --off'",
+                    "snapshots, or end a reservation with 'pairstore volume reserve NAME --off'{}",
                     pool_.name, format_size(get_free_bytes()), format_size(*added_bytes),
-                    store_.is_reclaiming() ? "retry once deleted data has been freed, " : "");
+                    store_.is_reclaiming() ? "retry once deleted data has been freed, " : "",
+                    describe_capacity_limit());
 }
 
 void SpaceAccount::record_command(const proto::Command& command) {
@@ -146,6 +147,7 @@ void SpaceAccount::record_command(const proto::Command& command) {
 }
 
 void SpaceAccount::update_promises() {
+  capacity_bytes_ = std::min(pool_.capacity_bytes, store_.get_usage().max_capacity_bytes);
   const uint64_t tail_offset = state_.get_ring().get_tail().offset;
   if (tail_offset != tail_offset_) {
     // A request blocked at or before tail_offset_ has had its checkpoint, or has been cancelled.
@@ -182,6 +184,13 @@ uint64_t SpaceAccount::get_promised_bytes() const {
   uint64_t promised_bytes = volume_promise_bytes_;
   for (const auto& [move_id, promise] : import_promises_) promised_bytes += promise.unused_bytes;
   return promised_bytes;
+}
+
+std::string SpaceAccount::describe_capacity_limit() const {
+  if (capacity_bytes_ == pool_.capacity_bytes) return "";
+  return fmt::format(
+      "; its disks hold only {} of its capacity of {}, so run 'pairstore disk grow' or add disks",
+      format_size(capacity_bytes_), format_size(pool_.capacity_bytes));
 }
 
 uint64_t SpaceAccount::get_free_bytes() const { return std::max<int64_t>(get_balance_bytes(), 0); }
@@ -232,9 +241,9 @@ Result<AdmissionResult> SpaceAccount::delay_or_refuse_write(FlowId flow_id, bool
   record_probe("write.pool_full");
   return make_error(ErrorCode::kNoSpace,
                     "pool {} is full: of {} bytes, {} are used and {} are reserved; trim or delete "
-                    "volumes or snapshots",
-                    pool_.name, pool_.capacity_bytes, store_.get_used_bytes(),
-                    get_promised_bytes());
+                    "volumes or snapshots{}",
+                    pool_.name, capacity_bytes_, store_.get_used_bytes(), get_promised_bytes(),
+                    describe_capacity_limit());
 }
 
 AdmissionResult SpaceAccount::admit_write(const RecordHeader& header, uint64_t growth_bytes) {
@@ -439,8 +448,7 @@ uint64_t SpaceAccount::get_reusable_bytes(const Volume& volume) const {
 }
 
 int64_t SpaceAccount::get_balance_bytes() const {
-  return static_cast<int64_t>(pool_.capacity_bytes - store_.get_used_bytes() -
-                              get_promised_bytes());
+  return static_cast<int64_t>(capacity_bytes_ - store_.get_used_bytes() - get_promised_bytes());
 }
 
 bool SpaceAccount::may_journal_free_space(uint64_t end_offset) const {

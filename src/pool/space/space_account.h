@@ -45,6 +45,10 @@ class SpaceAccount {
   // Call after each checkpoint.
   void update_promises();
 
+  // The configured capacity, or less if the disks have not grown with it.
+  [[nodiscard]] uint64_t get_capacity_bytes() const { return capacity_bytes_; }
+  // Returns a suffix for a message, which is empty unless the disks limit the capacity.
+  [[nodiscard]] std::string describe_capacity_limit() const;
   // As of the last checkpoint.
   [[nodiscard]] uint64_t get_promised_bytes() const;
   [[nodiscard]] uint64_t get_free_bytes() const;
@@ -102,6 +106,7 @@ class SpaceAccount {
   Store& store_;
   Checkpointer& checkpointer_;
   SharingResolver resolver_;
+  uint64_t capacity_bytes_ = 0;
   // The journal's tail and the metadata version at the last update_promises().
   uint64_t tail_offset_ = 0;
   std::optional<uint64_t> metadata_version_;

@@ -59,14 +59,15 @@ bool SpaceReporter::has_become_full() const {
 void SpaceReporter::update_full_state() {
   const SpaceAccount& account = dependencies_.account;
   const uint64_t free_bytes = account.get_free_bytes();
-  const uint64_t capacity_bytes = dependencies_.pool.capacity_bytes;
+  const uint64_t capacity_bytes = account.get_capacity_bytes();
   const bool is_full_now = has_become_full();
   seen_refusal_count_ = account.get_refused_write_count();
   if (is_full_now && !std::exchange(is_full_, true)) {
     dependencies_.logger.log_error(
         "the pool is full and refuses writes that need additional space: of {} bytes, {} are used "
-        "and {} are reserved; trim or delete volumes, or see 'pairstore snapshot list'",
-        capacity_bytes, dependencies_.store.get_used_bytes(), account.get_promised_bytes());
+        "and {} are reserved; trim or delete volumes, or see 'pairstore snapshot list'{}",
+        capacity_bytes, dependencies_.store.get_used_bytes(), account.get_promised_bytes(),
+        account.describe_capacity_limit());
   } else if (is_full_ && !is_full_now && free_bytes >= capacity_bytes / kRecoveryDivisor) {
     is_full_ = false;
     dependencies_.logger.log_info("the pool is no longer full: {} of {} bytes are free", free_bytes,

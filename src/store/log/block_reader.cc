@@ -32,8 +32,12 @@ void BlockReader::read_sectors(const ReadView& view, const StoreRead& read,
 
 Task<> BlockReader::run_read(const ReadView& view, BlockRange range, SectorMasks unneeded_sectors,
                              MutableByteSpan destination, Callback<Status> on_complete) {
+  const uint64_t unavailable_pages = pages_.get_counters().unavailable_pages;
   Status status = co_await fill_destination(view, range, unneeded_sectors, destination);
-  if (!status)
+  if (!status && pages_.get_counters().unavailable_pages != unavailable_pages) {
+    status.error().code = ErrorCode::kUnavailable;
+  }
+  if (!status && status.error().code != ErrorCode::kUnavailable)
     on_failure_(view.map.family_ids.get_family_id(range.volume_id), get_block_interval(range));
   std::exchange(on_complete, nullptr)(std::move(status));
 }

@@ -12,7 +12,7 @@ class BlockReader {
  public:
   using FailureHandler = std::function<void(FamilyId, BlockInterval)>;
 
-  // on_failure receives the blocks of each read that fails.
+  // on_failure receives the blocks of each read that fails, other than with kUnavailable.
   BlockReader(const Clock& clock, PageStore& pages, DataCache& cache, FailureHandler on_failure)
       : clock_(clock), pages_(pages), cache_(cache), on_failure_(std::move(on_failure)) {}
 

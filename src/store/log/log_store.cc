@@ -22,6 +22,8 @@ constexpr Duration kLayerDecodingCost(100);
 constexpr Duration kBlobCopyRetryDelay = std::chrono::minutes(1);
 // The headers and the padding of the stripes that separate blobs from their copies.
 constexpr uint64_t kBlobCopyOverheadBlocks = 12;
+// A shelf that restarts is back within this time, before checkpoints work around its blocks.
+constexpr Duration kReadCancellationDelay = std::chrono::seconds(2);
 constexpr size_t kMaxRewrittenPageCount = 4096;
 
 }  // namespace
@@ -53,13 +55,23 @@ LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape,
 
 StoreEnvironment& LogStore::connect_environment() {
   environment_.on_lost_rows = std::bind_front(&LogStore::handle_lost_rows, this);
+  environment_.should_cancel_waiting_reads =
+      std::bind_front(&LogStore::should_cancel_waiting_reads, this);
   return environment_;
+}
+
+bool LogStore::should_cancel_waiting_reads() const {
+  // A discard must not destroy a block that only needs an absent disk.
+  return disk_change_time_ && !environment_.is_read_only &&
+         discarded_obstacle_ == LossObstacle::kNone && array_->has_write_quorum() &&
+         environment_.runtime.get_time() - *disk_change_time_ >= kReadCancellationDelay;
 }
 
 Task<Status> LogStore::open(std::string root) {
   Result<Checkpoint> checkpoint = co_await load_checkpoint(log_, slicer_, std::move(root));
   if (!checkpoint) co_return forward_error(checkpoint);
   confirmed_ = make_pinned(std::move(*checkpoint), 0);
+  disk_change_time_ = environment_.runtime.get_time();
   if (!environment_.is_read_only) monitor_.start_tasks(confirmed_->suspects);
   request_background_work();
   decoding_task_ = decode_families(confirmed_->view);
@@ -75,7 +87,12 @@ Task<> LogStore::decode_families(std::shared_ptr<const ReadView> view) {
 }
 
 Task<Result<Bytes>> LogStore::read_metadata() {
-  return read_blobs(*array_, slicer_, list_blobs(confirmed_->metadata_runs));
+  while (true) {
+    Result<Bytes> contents =
+        co_await read_blobs(*array_, slicer_, list_blobs(confirmed_->metadata_runs));
+    if (contents || contents.error().code != ErrorCode::kUnavailable) co_return contents;
+    co_await sleep_for(environment_.runtime, kUnavailableReadRetryDelay);
+  }
 }
 
 void LogStore::start_read(StoreRead read) {
@@ -95,12 +112,22 @@ Task<Result<std::vector<BlockRange>>> LogStore::find_allocated_ranges(BlockRange
 
 Task<Result<VolumeDifference>> LogStore::compare_volumes(BlockRange range, VolumeId base_id) {
   const std::shared_ptr<const Checkpoint> checkpoint = confirmed_;
-  co_return co_await find_difference(pages_, checkpoint->map, range, base_id);
+  const uint64_t unavailable_pages = pages_.get_counters().unavailable_pages;
+  VolumeDifference difference = co_await find_difference(pages_, checkpoint->map, range, base_id);
+  if (pages_.get_counters().unavailable_pages == unavailable_pages) co_return difference;
+  co_return make_error(ErrorCode::kUnavailable, "a page of the block map needs an absent disk");
 }
 
 Task<std::vector<BlockSharing>> LogStore::find_block_sharing(BlockRange range) {
-  const std::shared_ptr<const Checkpoint> checkpoint = confirmed_;
-  co_return co_await scan_block_sharing(pages_, checkpoint->map, range);
+  while (true) {
+    std::shared_ptr<const Checkpoint> checkpoint = confirmed_;
+    const uint64_t unavailable_pages = pages_.get_counters().unavailable_pages;
+    std::vector<BlockSharing> blocks = co_await scan_block_sharing(pages_, checkpoint->map, range);
+    checkpoint.reset();
+    // Blocks below an unreadable page count as shared, which would refuse their overwrites.
+    if (pages_.get_counters().unavailable_pages == unavailable_pages) co_return blocks;
+    co_await sleep_for(environment_.runtime, kUnavailableReadRetryDelay);
+  }
 }
 
 Task<ExclusiveBlockCounts> LogStore::count_exclusive_blocks(uint64_t position) {
@@ -281,7 +308,8 @@ Task<Result<std::vector<SharedBytes>>> LogStore::load_metadata_pages() {
     pages.insert(pages.end(), run->records.begin(), run->records.end());
   }
   if (!pages.empty()) co_return pages;
-  Result<Bytes> contents = co_await read_metadata();
+  Result<Bytes> contents =
+      co_await read_blobs(*array_, slicer_, list_blobs(confirmed_->metadata_runs));
   if (!contents) co_return forward_error(contents);
   if (!contents->empty()) pages.emplace_back(std::move(*contents));
   co_return pages;
@@ -347,7 +375,9 @@ Task<Result<std::string>> LogStore::run_transaction(const CheckpointBatch& batch
 
 Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& batch,
                                                        const SpacePlan& plan) {
-  const uint64_t capacity_blocks = environment_.pool.get_pool().capacity_bytes / kBlockSize;
+  const uint64_t capacity_blocks =
+      std::min(environment_.pool.get_pool().capacity_bytes, array_->get_max_capacity_bytes()) /
+      kBlockSize;
   BlockMapWriter writer(
       pages_, confirmed_->map,
       {.shape = tree_shape_,
@@ -532,7 +562,10 @@ Task<> LogStore::release_caches() {
   for (const Task<>& task : tasks) co_await task;
 }
 
-void LogStore::handle_disk_state_change() { array_->handle_disk_state_change(); }
+void LogStore::handle_disk_state_change() {
+  if (disk_change_time_) disk_change_time_ = environment_.runtime.get_time();
+  array_->handle_disk_state_change();
+}
 
 Task<std::vector<std::string>> LogStore::verify_contents() {
   return verify_checkpoint(pages_, *confirmed_);
@@ -543,6 +576,7 @@ uint64_t LogStore::get_used_bytes() const { return confirmed_->map.used_blocks *
 StoreUsage LogStore::get_usage() const {
   return {.used_bytes = get_used_bytes(),
           .degraded_bytes = array_->get_degraded_bytes(),
+          .max_capacity_bytes = array_->get_max_capacity_bytes(),
           .appended_bytes = {.host_data = log_.get_appended_bytes(LogStream::kHostData),
                              .relocated_data = log_.get_appended_bytes(LogStream::kRelocatedData),
                              .metadata = log_.get_appended_bytes(LogStream::kMetadata)}};

@@ -77,6 +77,8 @@ class LogStore final : public Store {
   };
 
   StoreEnvironment& connect_environment();
+  // A read pins its checkpoint, so one that waits would stop checkpoints that could succeed.
+  [[nodiscard]] bool should_cancel_waiting_reads() const;
   // Saves later users of the families, such as the pool's loop, from decoding many at once.
   Task<> decode_families(std::shared_ptr<const ReadView> view);
   [[nodiscard]] uint64_t get_max_batch_blocks() const;
@@ -125,6 +127,7 @@ class LogStore final : public Store {
   std::shared_ptr<const PinnedCheckpoint> confirmed_;
   std::shared_ptr<const PinnedCheckpoint> unconfirmed_;
   std::optional<CheckpointFailures> checkpoint_failures_;
+  std::optional<TimePoint> disk_change_time_;  // Or that of open(). Nullopt before it has ended.
   Transaction transaction_;
   SegmentExceptions segment_exceptions_;
   UnreadableMapPages unreadable_pages_;

@@ -147,12 +147,18 @@ Task<> LossMonitor::run_surveys() {
   while (true) {
     while (!has_survey_work()) co_await condition_.wait();
     const TimePoint start_time = clock.get_time();
+    const uint64_t unavailable_pages = dependencies_.pages.get_counters().unavailable_pages;
+    has_unavailable_block_ = false;
     has_recovered_ = co_await can_reattach_page();
     SectorSets losses;
     co_await survey_page_gaps(losses);
     co_await survey_blocks(losses);
     if (suspects_.has_overflowed && suspects_.blocks.empty()) suspects_.has_overflowed = false;
-    publish_report(losses);
+    // Whether a block is lost is unknown while one of its disks is absent.
+    if (!has_unavailable_block_ &&
+        dependencies_.pages.get_counters().unavailable_pages == unavailable_pages) {
+      publish_report(losses);
+    }
     if (has_recovered_) dependencies_.on_recovery();
     const Duration pause = kSurveyPauseFactor * (clock.get_time() - start_time);
     co_await sleep_for(clock, std::clamp(pause, kMinSurveyInterval, kMaxSurveyInterval));
@@ -276,6 +282,7 @@ Task<bool> LossMonitor::survey_block(const BlockMapState& map, BlockRange block,
         const Result<Bytes> contents = co_await read_block_list(
             dependencies_.pages.get_log().get_array(), std::move(pointers));
         is_readable = contents.has_value();
+        has_unavailable_block_ |= !contents && contents.error().code == ErrorCode::kUnavailable;
       }
       read_results[address] = is_readable;
     }

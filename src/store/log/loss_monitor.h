@@ -88,7 +88,8 @@ class LossMonitor {
   std::vector<PageGap> page_gaps_;
   absl::btree_map<BlockAddress, TaggedBlock> unprotected_pages_;  // The PageStore retains them.
   std::optional<IntervalSet> scanned_addresses_;                  // Present while a scan runs.
-  bool has_recovered_ = false;                                    // In the current survey.
+  bool has_unavailable_block_ = false;  // In the current survey. It needs an absent disk.
+  bool has_recovered_ = false;          // In the current survey.
   std::shared_ptr<const LossReport> report_ = std::make_shared<LossReport>();
   Condition condition_;
   Task<> survey_task_;

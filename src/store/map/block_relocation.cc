@@ -88,6 +88,10 @@ Task<Status> BlockMapWriter::copy_data(std::span<const TaggedBlock> blocks, bool
     }
     co_return co_await append_data(LogStream::kRelocatedData, appends);
   }
+  if (contents.error().code == ErrorCode::kUnavailable) {
+    read_status = forward_error(contents);
+    co_return Status();
+  }
   if (blocks.size() == 1) {
     record_probe("store.unreadable_block_kept");
     const TreeKey key = get_tag_key(blocks.front().tag);

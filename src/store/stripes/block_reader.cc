@@ -123,10 +123,12 @@ bool BlockReader::Run::fill_from_rows(RowBuffer& rows) {
   return true;
 }
 
-BlockReader::BlockReader(Clock& clock, const SegmentMap& segments, Recovery recovery)
+BlockReader::BlockReader(Clock& clock, const SegmentMap& segments, Recovery recovery,
+                         std::function<bool()> should_cancel_waiting_reads)
     : clock_(clock),
       segments_(segments),
       recovery_(recovery),
+      should_cancel_waiting_reads_(std::move(should_cancel_waiting_reads)),
       deferral_timer_(clock_.create_timer([this] {
         for (Callback<>& call : std::exchange(deferred_calls_, {})) call();
       })),
@@ -254,6 +256,13 @@ Task<> BlockReader::reconstruct_run(uint64_t run_id, Run& run) {
       status = make_error(ErrorCode::kCorruption,
                           "rows {} to {} of segment {} have more damaged columns than parity",
                           run.first_row, run.get_end_row() - 1, segment.id);
+      break;
+    }
+    if (untried_columns.none() && should_cancel_waiting_reads_ && should_cancel_waiting_reads_()) {
+      record_probe("stripes.waiting_read_cancelled");
+      status =
+          make_error(ErrorCode::kUnavailable, "rows {} to {} of segment {} need an absent disk",
+                     run.first_row, run.get_end_row() - 1, segment.id);
       break;
     }
     // A read error may pass, or an original file return, long before the other awaited disks.

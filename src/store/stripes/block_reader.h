@@ -13,7 +13,8 @@ class BlockReader {
   // What a read does about damage, and if too few disks answer.
   enum class Recovery : uint8_t { kFailFast, kWait, kWaitAndRepair };
 
-  BlockReader(Clock& clock, const SegmentMap& segments, Recovery recovery);
+  BlockReader(Clock& clock, const SegmentMap& segments, Recovery recovery,
+              std::function<bool()> should_cancel_waiting_reads = nullptr);
 
   void read_blocks(std::span<const BlockRead> reads, Callback<Status> on_complete);
   Task<Result<StripeSummary>> read_stripe_summary(SegmentPointer segment, uint32_t offset);
@@ -75,6 +76,7 @@ class BlockReader {
   Clock& clock_;
   const SegmentMap& segments_;
   Recovery recovery_;
+  std::function<bool()> should_cancel_waiting_reads_;  // See StoreEnvironment.
   uint64_t next_run_id_ = 0;
   uint64_t damaged_run_count_ = 0;
   std::map<uint64_t, Run> runs_;

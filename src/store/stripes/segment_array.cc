@@ -1,5 +1,7 @@
 #include "store/stripes/segment_array.h"
 
+#include <ranges>
+
 #include "base/test_hooks.h"
 #include "config/topology.h"
 #include "protocol/disks.pb.h"
@@ -60,7 +62,8 @@ class ErasureCodedSegmentArray final : public SegmentArray {
         writer_(environment.runtime, disks_, environment.encoder_threads),
         reader_(environment.runtime, table_.get_segments(),
                 environment.is_read_only ? BlockReader::Recovery::kWait
-                                         : BlockReader::Recovery::kWaitAndRepair),
+                                         : BlockReader::Recovery::kWaitAndRepair,
+                environment.should_cancel_waiting_reads),
         rebuilder_(environment, table_),
         scrubber_(environment, table_),
         replacements_(environment, disks_, table_, [this] { handle_disk_change(); }) {}
@@ -203,6 +206,21 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     // The last extent, which does not fit, counts too.
     const uint64_t size_bytes = geometry.get_disk_size() + (geometry.rows_per_extent * kBlockSize);
     return size_bytes * (data_column_count - 1) >= full_width_size * data_column_count;
+  }
+
+  uint64_t get_max_capacity_bytes() const override {
+    if (disks_.get_disk_count() == 0) return UINT64_MAX;  // The state is not restored yet.
+    const Geometry geometry = table_.get_geometry();
+    // Includes the remainder that the division into extents leaves unused.
+    const uint64_t disk_size =
+        (geometry.extents_per_disk + uint64_t{1}) * (geometry.rows_per_extent + 1) * kBlockSize;
+    const auto block_counts =
+        std::views::iota(uint64_t{1}, disks_.get_disk_count() * (disk_size / kBlockSize));
+    const auto end = std::ranges::partition_point(block_counts, [&](uint64_t block_count) {
+      return get_default_data_disk_size(block_count * kBlockSize,
+                                        disks_.get_disk_count() / kShelfCount) <= disk_size;
+    });
+    return static_cast<uint64_t>(end - block_counts.begin()) * kBlockSize;
   }
 
   proto::RedundancyStatus get_redundancy_status() const override {

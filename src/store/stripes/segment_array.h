@@ -161,7 +161,8 @@ class SegmentArray : public DiskManager, public BlockSource {
   virtual void delete_segment(SegmentId segment_id) = 0;
 
   // Reading. A block is readable once it is flushed. Reads wait while too few disks are available,
-  // and fail only if no combination of columns matches the checksum.
+  // and fail only if no combination of columns matches the checksum, or if they are cancelled
+  // through StoreEnvironment::should_cancel_waiting_reads.
 
   // offset starts a stripe, and is below the segment's written_blocks.
   virtual Task<Result<StripeSummary>> read_stripe_summary(SegmentId segment_id,
@@ -187,6 +188,8 @@ class SegmentArray : public DiskManager, public BlockSource {
   [[nodiscard]] virtual uint64_t get_degraded_bytes() const = 0;
   // True if the disks hold the pool's capacity in segments of SegmentWidth::kSingleParity.
   [[nodiscard]] virtual bool has_parity_reserve() const = 0;
+  // See StoreUsage::max_capacity_bytes. Absent and failed disks count too.
+  [[nodiscard]] virtual uint64_t get_max_capacity_bytes() const = 0;
 };
 
 // environment must outlive the result.

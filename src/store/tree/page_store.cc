@@ -79,13 +79,18 @@ void PageStore::start_read(BlockPointer pointer, CachePriority priority) {
   ++counters_.read_pages;
   auto page = std::make_shared_for_overwrite<TreePage>();
   const BlockRead read{pointer, reinterpret_cast<std::byte*>(page.get())};
-  blocks_.read_blocks(std::span(&read, 1), [this, address = pointer.address, priority,
-                                            page](const Status& status) {
-    const Result<SharedPage> result = status ? validate_page(page, address) : forward_error(status);
-    if (result) insert_page(address, page, priority);
-    auto waiters = read_waiters_.extract(address);
-    for (auto& waiter : waiters.mapped()) waiter(result);
-  });
+  blocks_.read_blocks(
+      std::span(&read, 1), [this, address = pointer.address, priority, page](const Status& status) {
+        Result<SharedPage> result = status ? validate_page(page, address) : forward_error(status);
+        if (result) {
+          insert_page(address, page, priority);
+        } else if (result.error().code == ErrorCode::kUnavailable) {
+          ++counters_.unavailable_pages;
+          result.error().code = ErrorCode::kCorruption;
+        }
+        auto waiters = read_waiters_.extract(address);
+        for (auto& waiter : waiters.mapped()) waiter(result);
+      });
 }
 
 void PageStore::insert_page(BlockAddress address, SharedPage page, CachePriority priority) {

@@ -16,6 +16,8 @@ class PageStore {
   struct Counters {
     uint64_t read_pages = 0;
     uint64_t written_pages = 0;
+    // They need an absent disk. To the callers of load_page(), they are unreadable like any other.
+    uint64_t unavailable_pages = 0;
   };
 
   // The pages that the current transaction wrote are held in addition to the cache.

@@ -20,7 +20,10 @@ ReadDispatcher::ReadDispatcher(Clock& clock, size_t reader_count, Callbacks call
     : reader_count_(reader_count),
       callbacks_(std::move(callbacks)),
       outstanding_counts_(1 + reader_count),
-      send_timer_(clock.create_timer([this] { send_waiting_reads(); })) {}
+      send_timer_(clock.create_timer([this] { send_waiting_reads(); })),
+      completion_timer_(clock.create_timer([this] {
+        for (Callback<>& complete : std::exchange(delayed_completions_, {})) complete();
+      })) {}
 
 void ReadDispatcher::switch_view(std::shared_ptr<const ReadView> view) {
   send_waiting_reads();
@@ -117,7 +120,12 @@ void ReadDispatcher::finish_read(DispatchedRead& read) {
   StoreRead request = std::move(read.request);
   Status status = std::move(read.status);
   free_reads_.push_back(&read);
-  request.on_complete(std::move(status));
+  if (status || status.error().code != ErrorCode::kUnavailable || request.is_for_checkpoint) {
+    request.on_complete(std::move(status));
+    return;
+  }
+  delayed_completions_.emplace_back(std::bind_front(std::move(request.on_complete), status));
+  if (!completion_timer_->is_pending()) completion_timer_->start(kUnavailableReadRetryDelay);
 }
 
 void ReadDispatcher::unpin_unused_views() {

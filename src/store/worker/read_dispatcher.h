@@ -49,6 +49,9 @@ class ReadDispatcher {
   ReadBatch waiting_large_reads_;
   std::vector<size_t> outstanding_counts_;  // By thread index.
   std::unique_ptr<Timer> send_timer_;
+  // Of the reads that have failed with kUnavailable. They pin no checkpoint.
+  std::vector<Callback<>> delayed_completions_;
+  std::unique_ptr<Timer> completion_timer_;
 };
 
 }  // namespace pairstore

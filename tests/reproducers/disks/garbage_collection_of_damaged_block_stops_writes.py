@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """With one shelf down, a pool can be overwritten for ever, and failing checkpoints are reported.
 
 One 4 KiB block of a 4+2 pool is latently corrupt, and another shelf is down. A host overwrites

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """An acknowledged write can always be checkpointed, and layout changes are refused.
 
 The cluster file states no data_disk_size, like the example in docs/configuration.md. The operator

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`disk grow` makes a raised capacity usable, and an acknowledged write can always be checkpointed.
 
 A pool uses at most 16,384 extents per disk, of the size that was chosen at its creation. For a pool

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """With sparse disks, writes that a shelf's full file system blocks resume once a volume is deleted.
 
 The shelves' file systems fill while a host sends 4 KiB writes. Those fill the journal to its last

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """With one shelf down, the pool continues, and an unreadable block blocks no write.
 
 One 4 KiB block of the volume `imaging` has latent damage on one disk. Another shelf goes down, and

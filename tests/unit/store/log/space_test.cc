@@ -57,6 +57,22 @@ TEST_F(LogStoreSpaceTest, BatchLargerThanTheReserveReclaimsSpaceFirst) {
   expect_consistent_store();
 }
 
+TEST_F(LogStoreSpaceTest, MaxCapacityFollowsTheDisksAndNotTheConfiguration) {
+  write_blocks({{1, 0}});
+  const uint64_t capacity_bytes = store_->get_usage().max_capacity_bytes;
+  EXPECT_GE(capacity_bytes, kCapacityBlocks * kBlockSize);
+  EXPECT_LT(capacity_bytes, 2 * kCapacityBlocks * kBlockSize);
+  cluster_.pairs[0].pools[0].capacity_bytes *= 4;
+  reopen_store();
+  disks_.set_shelf_available(0, false);
+  EXPECT_EQ(store_->get_usage().max_capacity_bytes, capacity_bytes);
+  disks_.set_shelf_available(0, true);
+  const BlockRange range{1, 0, get_allocation_limit(capacity_bytes) / kBlockSize};
+  write_blocks(list_blocks(range));
+  overwrite_randomly(range, 50);
+  expect_consistent_store();
+}
+
 TEST_F(LogStoreSpaceTest, BatchLargerThanTheDisksWaitsWhileReadsContinue) {
   write_blocks(list_blocks(kFullRange));
   const MemoryDiskArray::Block block = make_test_block(1);
