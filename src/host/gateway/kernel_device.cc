@@ -6,11 +6,13 @@
 #include <netlink/genl/ctrl.h>
 #include <netlink/genl/genl.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <charconv>
 #include <filesystem>
 #include <fstream>
 #include <future>
+#include <limits>
 
 #include "runtime/linux/errno_error.h"
 
@@ -24,6 +26,21 @@ constexpr std::chrono::seconds kDeadConnectionTimeout = std::chrono::years(100);
 // default after 30 s. It also logs each expiry, so this exceeds the longest takeover.
 constexpr std::chrono::milliseconds kResendInterval(3000);
 constexpr std::chrono::seconds kOpenTimeout(2);
+
+// The driver sends in the context of the process that submits a request. If the socket is full, a
+// signal interrupts the send. Without commit 8337b029f788 of Linux, an I/O scheduler then gives the
+// partly sent request another tag, so its reply completes a different request. The largest send
+// buffer, 2 GiB, exceeds the driver's 128 requests of up to 4 MiB, so that no send waits.
+Status maximize_send_buffer(const ExportConnection& connection) {
+  const int size_bytes = std::numeric_limits<int>::max() / 2;  // The kernel doubles it.
+  if (setsockopt(connection.socket.get(), SOL_SOCKET, SO_SNDBUFFORCE, &size_bytes,
+                 sizeof(size_bytes)) == 0) {
+    return {};
+  }
+  return make_error(ErrorCode::kPermissionDenied,
+                    "cannot set SO_SNDBUFFORCE on the device's socket: {}; run as root",
+                    describe_errno());
+}
 
 // libnl fails to add an attribute only if the message is full. Ours are far below its 4 KiB.
 void add_socket_attribute(nl_msg* message, const ExportConnection& connection) {
@@ -95,10 +112,11 @@ std::optional<std::string> KernelDevice::read_backend() const {
 
 Status KernelDevice::configure_device(const std::string& backend,
                                       const ExportConnection& connection) const {
-  const std::string timer_path = get_sysfs_path("queue/io_timeout");
-  if (!(std::ofstream(timer_path) << kResendInterval.count() << std::flush)) {
-    return make_errno_error("write", timer_path);
-  }
+  Status status = write_attribute("queue/io_timeout", std::to_string(kResendInterval.count()));
+  // Without a scheduler a request keeps its tag, which also covers those above 4 MiB.
+  if (status) status = write_attribute("queue/scheduler", "none");
+  if (status) status = maximize_send_buffer(connection);
+  if (!status) return status;
   // With NBD_ATTR_TIMEOUT or a second connection, the timer's expiry would close the connection.
   return send_command(NBD_CMD_CONNECT, backend, [&](nl_msg* message) {
     nla_put_u64(message, NBD_ATTR_SIZE_BYTES, connection.size_bytes);
@@ -113,6 +131,8 @@ Status KernelDevice::configure_device(const std::string& backend,
 
 Status KernelDevice::replace_connection(const std::string& backend,
                                         const ExportConnection& connection) const {
+  // A change of the scheduler would wait for the requests that wait for this connection.
+  if (Status status = maximize_send_buffer(connection); !status) return status;
   return send_command(NBD_CMD_RECONFIGURE, backend, [&](nl_msg* message) {
     nla_put_u64(message, NBD_ATTR_CLIENT_FLAGS, 0);
     add_socket_attribute(message, connection);
@@ -150,6 +170,12 @@ bool KernelDevice::wait_for_dead_connection(std::chrono::milliseconds timeout) c
 
 std::string KernelDevice::get_sysfs_path(std::string_view attribute) const {
   return fmt::format("/sys/block/{}/{}", get_name(), attribute);
+}
+
+Status KernelDevice::write_attribute(std::string_view attribute, std::string_view value) const {
+  const std::string path = get_sysfs_path(attribute);
+  if (std::ofstream(path) << value << std::flush) return {};
+  return make_errno_error("write", path);
 }
 
 Status KernelDevice::send_command(uint8_t command, const std::string& backend,

@@ -49,6 +49,7 @@ class KernelDevice {
 
   Status open_netlink_sockets();
   [[nodiscard]] std::string get_sysfs_path(std::string_view attribute) const;
+  [[nodiscard]] Status write_attribute(std::string_view attribute, std::string_view value) const;
   [[nodiscard]] Status send_command(uint8_t command, const std::string& backend,
                                     const std::function<void(nl_msg*)>& add_attributes) const;
 

@@ -1,9 +1,9 @@
-# Known issue: shows in every run.
 """A read of `attach --device` returns the latest acknowledged write, on Linux 6.12 too.
 
 There is no fault. In a guest with Debian's Linux 6.12, twelve processes write and verify their own
 ranges of /dev/nbd0 with O_DIRECT. Each has an interval timer with an empty SA_RESTART handler, as
 databases and language runtimes do. Each round starts with a newly loaded driver.
+Two of three rounds then select mq-deadline, as a udev rule may, and one of them restarts the gateway.
 --no-scheduler keeps the timers, and sets queue/scheduler to `none`.
 --control leaves the timers out.
 """
@@ -89,6 +89,13 @@ def run_case(stack, directory):
         guest.run("modprobe nbd nbds_max=1")
         gateway = GuestProcess(guest, "gateway", command)
         gateway.wait_for_output("serving records on /dev/nbd0")
+        if round_count % 3 != 0:
+            guest.run("echo mq-deadline >/sys/block/nbd0/queue/scheduler")
+        if round_count % 3 == 2:
+            gateway.send_signal("KILL")
+            gateway.wait_for_exit(137)
+            gateway = GuestProcess(guest, "gateway", command)
+            gateway.wait_for_output("which was still attached")
         if "--no-scheduler" in sys.argv:
             guest.run("echo none >/sys/block/nbd0/queue/scheduler")
         output = guest.run(
