@@ -61,6 +61,7 @@ struct ClientOptions {
 
 // The connections to a cluster, served by one background thread. Thread-safe. When the Cluster and
 // all its volumes are destroyed, unfinished requests get 2 s and then fail with kCancelled.
+// In a forked child, calls on an inherited Cluster or Volume fail at once with kFailedPrecondition.
 class Cluster {
  public:
   virtual ~Cluster() = default;

@@ -21,14 +21,15 @@ WriterIdentity LocalMachine::get_identity() const {
 std::string LocalMachine::get_origin() const { return make_machine_origin(node_name, machine_id); }
 
 const LocalMachine& read_local_machine() {
-  static const LocalMachine local_machine = [] {
+  // Never freed, because an application can use the library while it exits.
+  static const LocalMachine& local_machine = *new LocalMachine([] {
     utsname system{};
     uname(&system);
     LocalMachine machine{.node_name = system.nodename};
     std::ifstream("/etc/machine-id") >> machine.machine_id;
     std::ifstream("/proc/sys/kernel/random/boot_id") >> machine.boot_id;
     return machine;
-  }();
+  }());
   return local_machine;
 }
 

@@ -53,6 +53,10 @@ class OpenVolume final : public Volume {
   // a split request alone, and would apply those inside the volume.
   template <typename Method, typename Extent>
   void post_request(Method method, uint64_t offset, Extent extent, CompletionCallback on_complete) {
+    if (Status status = thread_->check_process(); !status) {
+      on_complete(std::move(status));
+      return;
+    }
     const bool is_refused = is_read_only_ && !std::is_same_v<Extent, MutableByteSpan>;
     thread_->post([client = client_, id = id_, is_refused, size_bytes = size_bytes_, method, offset,
                    extent, on_complete = std::move(on_complete)]() mutable {
@@ -117,8 +121,13 @@ Result<std::unique_ptr<Cluster>> open_cluster(const std::string& config_path,
                        .request_timeout = options.request_timeout,
                        .is_logging_enabled = false},
       .locate_volume = locate_volume_with_manager};
-  return std::make_unique<OpenCluster>(
-      std::make_shared<ClientThread>(std::move(*runtime), std::move(*cluster), client_options));
+  // A forked child shares the event loop's kernel objects with its parent, and must leave them
+  // alone.
+  const auto destroy_thread = [](const ClientThread* thread) {
+    if (thread->check_process()) delete thread;
+  };
+  return std::make_unique<OpenCluster>(std::shared_ptr<ClientThread>(
+      new ClientThread(std::move(*runtime), std::move(*cluster), client_options), destroy_thread));
 } catch (const std::system_error& error) {
   return make_error(ErrorCode::kIoError,
                     "cannot start the client: {}; check `ulimit -u` and the seccomp profile",

@@ -17,12 +17,15 @@ class ClientThread {
                ClusterClientOptions options);
   ~ClientThread();
 
+  // Fails in a forked child, which has no copy of the thread. Thread-safe.
+  [[nodiscard]] Status check_process() const;
   // Thread-safe.
   void post(Callback<> callback) { runtime_->post(std::move(callback)); }
 
   // Calls start with a callback, and blocks until the event loop calls that. Thread-safe.
   template <typename T, typename Start>
   Result<T> wait_for_callback(Start start) {
+    if (const Status status = check_process(); !status) return forward_error(status);
     if (is_current_thread()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "a blocking call from a completion callback would deadlock");
@@ -44,6 +47,7 @@ class ClientThread {
     return std::this_thread::get_id() == thread_.get_id();
   }
 
+  uint64_t creation_fork_count_;
   std::unique_ptr<UringRuntime> runtime_;
   ClusterConfig cluster_;
   ClusterClient client_;

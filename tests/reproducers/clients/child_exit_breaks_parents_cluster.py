@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """The library does not abort or hang its program.
 
 A program with an open volume forks a child, which does not use the library and returns from main(),

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """Destroying the Cluster releases the claim, and the library does not crash its program.
 
 The program keeps its Cluster and Volume in global variables, writes one block and returns from
