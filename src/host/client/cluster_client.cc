@@ -16,6 +16,9 @@ namespace {
 constexpr Duration kLookupRetryDelay = std::chrono::seconds(10);
 constexpr Duration kCutoverPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kClaimRetryInterval = std::chrono::milliseconds(250);
+// Outlasts a usual takeover, and bounds how long an unreachable pool delays the first use of
+// another.
+constexpr Duration kSessionCheckTimeout = std::chrono::seconds(5);
 
 // How long a search that has found a volume waits for other pools to report the same name.
 constexpr Duration kDuplicateSearchTimeout = std::chrono::milliseconds(500);
@@ -109,6 +112,10 @@ Task<Result<VolumeDescription>> ClusterClient::search_cluster(std::string name) 
 Task<Result<VolumeDescription>> ClusterClient::attach_volume(std::string name, AttachMode mode) {
   const Result<VolumeDescription> volume = co_await find_mapped_volume(name);
   if (!volume) co_return volume;
+  // A first session in a pool fences every namesake there, also this process's successor.
+  if (!options_.pool_options.instance_name.empty() && !pools_->has_client(volume->pool)) {
+    co_await pools_->check_sessions(kSessionCheckTimeout);
+  }
   const auto claim = claim_volume(*volume, mode);
   co_return co_await claim;
 }

@@ -51,24 +51,39 @@ class SessionClient final : public PoolClient {
 
   void write(VolumeId volume_id, uint64_t offset, ByteSpan data,
              Callback<Status> on_complete) override {
-    submit_block_operation({.opcode = HostOpcode::kWrite,
+    write_for_requester(nullptr, volume_id, offset, data.size(), data, std::move(on_complete));
+  }
+
+  void write_for_requester(RequesterId requester_id, VolumeId volume_id, uint64_t offset,
+                           uint64_t length, ByteSpan data, Callback<Status> on_complete) override {
+    submit_block_operation({.opcode = data.empty() ? HostOpcode::kZero : HostOpcode::kWrite,
                             .volume_id = volume_id,
                             .offset = offset,
-                            .length = data.size(),
+                            .length = length,
                             .payload = data,
+                            .requester_id = requester_id,
                             .on_complete = std::move(on_complete)});
   }
 
   void zero(VolumeId volume_id, uint64_t offset, uint64_t length,
             Callback<Status> on_complete) override {
-    submit_block_operation({.opcode = HostOpcode::kZero,
-                            .volume_id = volume_id,
-                            .offset = offset,
-                            .length = length,
-                            .on_complete = std::move(on_complete)});
+    write_for_requester(nullptr, volume_id, offset, length, {}, std::move(on_complete));
   }
 
-  void cancel_requests(VolumeId volume_id) override { dispatcher_.cancel_operations(volume_id); }
+  void cancel_requests(VolumeId volume_id) override {
+    dispatcher_.cancel_operations(
+        [volume_id](const Operation& operation) { return operation.volume_id == volume_id; });
+  }
+
+  void cancel_writes(RequesterId requester_id) override {
+    dispatcher_.cancel_operations([requester_id](const Operation& operation) {
+      return operation.requester_id == requester_id;
+    });
+  }
+
+  void set_resumption_handler(Callback<> on_resumption) override {
+    on_resumption_ = std::move(on_resumption);
+  }
 
   void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,
                       Callback<Result<proto::AllocationMap>> on_complete) override {
@@ -224,6 +239,7 @@ class SessionClient final : public PoolClient {
     const auto reply = co_await exchange_message(HostOpcode::kCommand, command.SerializeAsString(),
                                                  Purpose::kSession);
     if (!reply) co_return forward_error(reply);
+    if (on_resumption_) on_resumption_();
     dispatcher_.set_session(client_id, /*is_ready=*/true);
     co_return Status();
   }
@@ -279,7 +295,9 @@ class SessionClient final : public PoolClient {
       if (!fence_reply) co_return forward_error(fence_reply);
     }
     const Status status = co_await reattach_volumes();
-    if (status) dispatcher_.set_session(grant->client_id(), /*is_ready=*/true);
+    if (!status) co_return status;
+    if (on_resumption_ && grant->client_id() != first_client_id_) on_resumption_();
+    dispatcher_.set_session(grant->client_id(), /*is_ready=*/true);
     co_return status;
   }
 
@@ -302,6 +320,7 @@ class SessionClient final : public PoolClient {
   uint64_t incarnation_;
   ClientId first_client_id_ = 0;
   std::set<VolumeId> attached_volume_ids_;
+  Callback<> on_resumption_;
   RequestDispatcher dispatcher_;
   Condition session_condition_;
   bool is_session_started_ = false;

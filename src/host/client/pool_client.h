@@ -12,6 +12,11 @@
 
 namespace pairstore {
 
+struct DispatcherGroup;
+
+// Identifies the writes and zeroes that cancel_writes() cancels together. Null for none.
+using RequesterId = const void*;
+
 struct PoolClientOptions {
   // Stable across restarts of this client. If it is not empty, the client fences every earlier
   // incarnation with the same name before it sends its first read, write or command.
@@ -35,6 +40,9 @@ struct PoolClientOptions {
   // Set by a client that follows a moved volume here. A session with instance_name and a higher ID
   // is of a newer incarnation, which has attached the volume since the move, and fences this one.
   ClientId last_older_client_id = 0;
+  // Optional, and shared by the clients of one process in different pools. The order after kTimeout
+  // then holds across them, and kFenced from one pool fails them all.
+  std::shared_ptr<DispatcherGroup> group;
 };
 
 struct PoolClientStatistics {
@@ -69,6 +77,22 @@ class PoolClient {
   // Sends nothing more for the volume's unfinished reads, writes and zeroes. Each then fails with
   // kCancelled, may have been applied in part, and is not applied after its on_complete.
   virtual void cancel_requests(VolumeId /*volume_id*/) {}
+  // write(), or zero() if data is empty, on behalf of requester_id.
+  virtual void write_for_requester(RequesterId /*requester_id*/, VolumeId volume_id,
+                                   uint64_t offset, uint64_t length, ByteSpan data,
+                                   Callback<Status> on_complete) {
+    if (data.empty()) {
+      zero(volume_id, offset, length, std::move(on_complete));
+    } else {
+      write(volume_id, offset, data, std::move(on_complete));
+    }
+  }
+  // Like cancel_requests(), for the writes and zeroes of requester_id.
+  virtual void cancel_writes(RequesterId /*requester_id*/) {}
+  // on_resumption runs when the writes of this client continue after a suspension, an expiry or a
+  // move, before any is issued. Another client may have written until then, so it must cancel the
+  // writes that their requesters no longer await. A later attach suspends the remaining ones again.
+  virtual void set_resumption_handler(Callback<> /*on_resumption*/) {}
 
   // Reports which blocks of a range hold data. length is at most kMaxMapSize.
   virtual void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,

@@ -1,8 +1,26 @@
 #include "host/client/pool_client_set.h"
 
 #include "config/topology.h"
+#include "host/client/request_dispatcher.h"
 
 namespace pairstore {
+namespace {
+
+Task<> send_session_query(PoolClient& client, Condition& reply_condition) {
+  proto::MoveQuery query;
+  query.set_locate_volume_id(0);  // This kind of query needs a valid session.
+  const auto reply = client.query_move(std::move(query));
+  std::ignore = co_await reply;
+  reply_condition.notify_all();
+}
+
+}  // namespace
+
+PoolClientSet::PoolClientSet(Runtime& runtime, const ClusterConfig& cluster,
+                             PoolClientOptions options)
+    : runtime_(runtime), cluster_(cluster), options_(std::move(options)) {
+  options_.group = std::make_shared<DispatcherGroup>();
+}
 
 Result<PoolClient*> PoolClientSet::get_destination_client(
     const proto::MoveQueryResult::Redirect& redirect) {
@@ -15,6 +33,20 @@ Result<PoolClient*> PoolClientSet::get_destination_client(
   PoolClientOptions options = options_;
   options.last_older_client_id = redirect.destination_client_id();
   return &get_client(*pool, options);
+}
+
+Task<> PoolClientSet::check_sessions(Duration timeout) {
+  Condition condition(runtime_);
+  std::vector<Task<>> checks;
+  checks.reserve(clients_.size());
+  for (const auto& [name, client] : clients_) {
+    const PoolClientStatistics statistics = client->get_statistics();
+    if (statistics.client_id == 0 || statistics.is_pool_offline) continue;
+    checks.push_back(send_session_query(*client, condition));
+  }
+  const auto is_complete = [&checks] { return std::ranges::none_of(checks, &Task<>::is_running); };
+  const auto wait = condition.wait_until(is_complete, timeout);
+  co_await wait;
 }
 
 Task<Status> PoolClientSet::close_sessions(Duration timeout) {

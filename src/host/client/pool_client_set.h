@@ -11,13 +11,18 @@ namespace pairstore {
 // Each is created by its first use.
 class PoolClientSet {
  public:
-  PoolClientSet(Runtime& runtime, const ClusterConfig& cluster, PoolClientOptions options)
-      : runtime_(runtime), cluster_(cluster), options_(std::move(options)) {}
+  PoolClientSet(Runtime& runtime, const ClusterConfig& cluster, PoolClientOptions options);
 
+  [[nodiscard]] bool has_client(const PoolLocator& pool) const {
+    return clients_.contains(pool.get_pool().name);
+  }
   PoolClient& get_client(const PoolLocator& pool) { return get_client(pool, options_); }
   // The destination need not be in the cluster file.
   Result<PoolClient*> get_destination_client(const proto::MoveQueryResult::Redirect& redirect);
 
+  // Lets each pool report within timeout that a successor has fenced this process, after which
+  // every client fails with kFenced.
+  Task<> check_sessions(Duration timeout);
   // Calls PoolClient::close_session() on every client.
   Task<Status> close_sessions(Duration timeout);
 

@@ -28,6 +28,7 @@ RequestDispatcher::RequestDispatcher(Runtime& runtime, const PoolLocator& pool,
       request_timeout_(options.request_timeout),
       accepts_deferral_(options.accepts_deferral),
       on_session_refused_(std::move(on_session_refused)),
+      group_(options.group),
       channel_(runtime, pool,
                {.on_new_owner = [this] { resend_requests(/*is_retry_only=*/false); },
                 .on_reply = std::bind_front(&RequestDispatcher::handle_reply, this),
@@ -40,6 +41,13 @@ RequestDispatcher::RequestDispatcher(Runtime& runtime, const PoolLocator& pool,
       completion_timer_(runtime.create_timer([this] { run_completions(); })),
       progress_timer_(runtime, kProgressCheckInterval, [this] { check_progress(); }) {
   if (options.is_logging_enabled) logger_.emplace("client");
+  if (!group_) return;
+  group_->members.push_back(this);
+  if (!group_->fence_status) fail_permanently(group_->fence_status.error());
+}
+
+RequestDispatcher::~RequestDispatcher() {
+  if (group_) std::erase(group_->members, this);
 }
 
 void RequestDispatcher::submit_operation(Operation operation) {
@@ -56,7 +64,8 @@ void RequestDispatcher::submit_without_timeout(Operation operation) {
     return;
   }
   if (window_.is_idle()) stall_detector_.record_activity();
-  window_.add_operation(std::move(operation));
+  const bool is_held = is_block_mutation(operation.opcode) && must_hold_writes();
+  window_.add_operation(std::move(operation), is_held);
   send_new_requests();
 }
 
@@ -65,8 +74,8 @@ void RequestDispatcher::refuse_operation(Operation operation, Error error) {
   if (!completion_timer_->is_pending()) completion_timer_->start(kCompletionDelay);
 }
 
-void RequestDispatcher::cancel_operations(VolumeId volume_id) {
-  window_.cancel_operations(volume_id,
+void RequestDispatcher::cancel_operations(absl::FunctionRef<bool(const Operation&)> is_selected) {
+  window_.cancel_operations(is_selected,
                             {ErrorCode::kCancelled, "the caller has cancelled the request"});
   completion_timer_->start(kCompletionDelay);
 }
@@ -88,6 +97,9 @@ void RequestDispatcher::fail_permanently(const Error& error) {
   channel_.close();
   window_.abandon_operations(TimePoint::max(), error);
   completion_timer_->start(kCompletionDelay);
+  if (!group_ || error.code != ErrorCode::kFenced || !group_->fence_status) return;
+  group_->fence_status = status_;
+  for (RequestDispatcher* member : group_->members) member->fail_permanently(error);
 }
 
 Task<bool> RequestDispatcher::wait_until_idle(Duration timeout) {
@@ -247,12 +259,41 @@ void RequestDispatcher::handle_write_suspension(Request& request) {
 
 void RequestDispatcher::expire_operations() {
   const TimePoint now = clock_.get_time();
-  window_.abandon_operations(now, make_timeout_error(*request_timeout_));
+  const bool has_abandoned_write =
+      window_.abandon_operations(now, make_timeout_error(*request_timeout_));
+  if (has_abandoned_write && group_) submit_barrier();
   if (const TimePoint deadline = window_.find_earliest_deadline(); deadline != TimePoint::max()) {
     deadline_timer_->start(std::max(deadline - now, kDeadlineGranularity));
   }
   send_new_requests();
   run_completions();
+}
+
+// A later write in this pool makes it refuse an abandoned one, but a write in another pool does
+// not. Those wait until this pool has journaled a command that follows the abandoned write.
+void RequestDispatcher::submit_barrier() {
+  proto::Command command;
+  command.mutable_access()->mutable_resume_writes();
+  const auto message = std::make_shared<std::string>(command.SerializeAsString());
+  // A refusal is journaled too, or it means that the session has ended.
+  const auto on_reply = [this, message](const Status& /*status*/) {
+    --unanswered_barrier_count_;
+    for (RequestDispatcher* member : group_->members) {
+      if (member->must_hold_writes()) continue;
+      member->window_.release_held_operations();
+      member->send_new_requests();
+    }
+  };
+  ++unanswered_barrier_count_;
+  submit_without_timeout({.opcode = HostOpcode::kCommand,
+                          .payload = view_as_bytes(*message),
+                          .on_complete = on_reply});
+}
+
+bool RequestDispatcher::must_hold_writes() const {
+  return group_ && std::ranges::any_of(group_->members, [this](const RequestDispatcher* member) {
+           return member != this && member->unanswered_barrier_count_ > 0;
+         });
 }
 
 void RequestDispatcher::run_completions() {

@@ -9,6 +9,14 @@
 
 namespace pairstore {
 
+class RequestDispatcher;
+
+// See PoolClientOptions::group.
+struct DispatcherGroup {
+  std::vector<RequestDispatcher*> members;
+  Status fence_status;  // The first kFenced of any member.
+};
+
 // Sends the requests of a RequestWindow over an OwnerChannel until each is answered, resending and
 // retrying as necessary. Its owner manages the session.
 class RequestDispatcher {
@@ -16,13 +24,16 @@ class RequestDispatcher {
   // on_session_refused reports kSessionExpired or kWritesSuspended for the session that is ready.
   RequestDispatcher(Runtime& runtime, const PoolLocator& pool, const PoolClientOptions& options,
                     Callback<ErrorCode> on_session_refused);
+  RequestDispatcher(const RequestDispatcher&) = delete;
+  RequestDispatcher& operator=(const RequestDispatcher&) = delete;
+  ~RequestDispatcher();
 
   void submit_operation(Operation operation);
   void submit_without_timeout(Operation operation);
   // Calls on_complete with error from the event loop.
   void refuse_operation(Operation operation, Error error);
   // See PoolClient::cancel_requests().
-  void cancel_operations(VolumeId volume_id);
+  void cancel_operations(absl::FunctionRef<bool(const Operation&)> is_selected);
   // New requests carry client_id. Those that need a session wait until is_ready.
   void set_session(ClientId client_id, bool is_ready);
   // See ConnectionBinder.
@@ -53,6 +64,8 @@ class RequestDispatcher {
   void handle_session_expiry(Request& request);
   void handle_write_suspension(Request& request);
   void expire_operations();
+  void submit_barrier();
+  [[nodiscard]] bool must_hold_writes() const;
   void run_completions();
   void check_progress();
 
@@ -62,6 +75,8 @@ class RequestDispatcher {
   bool accepts_deferral_;
   std::optional<Logger> logger_;
   Callback<ErrorCode> on_session_refused_;
+  std::shared_ptr<DispatcherGroup> group_;  // May be null.
+  size_t unanswered_barrier_count_ = 0;
   RequestWindow window_;
   OwnerChannel channel_;
   ConnectionBinder binder_;

@@ -36,13 +36,19 @@ bool RequestWindow::Request::is_mutating() const {
          header.opcode == HostOpcode::kCommand;
 }
 
-void RequestWindow::add_operation(Operation operation) {
+void RequestWindow::add_operation(Operation operation, bool is_held) {
   const auto state = allocate_operation(std::move(operation));
   const bool is_small = get_transfer_size(state->opcode, state->length) <= kMaxSmallTransferSize;
   const QueueIndex size_index = is_small ? kSmallQueue : kLargeQueue;
   state->queue = &queues_[state->needs_session ? size_index : kSessionlessQueue];
-  state->queue->operations.push_back(state);
+  (is_held ? held_operations_ : state->queue->operations).push_back(state);
   state->is_queued = true;
+}
+
+void RequestWindow::release_held_operations() {
+  for (const OperationHandle operation : std::exchange(held_operations_, {})) {
+    operation->queue->operations.push_back(operation);
+  }
 }
 
 void RequestWindow::add_failed_operation(Operation operation, Error error) {
@@ -155,38 +161,44 @@ std::optional<TimePoint> RequestWindow::resume_deferred_volumes(TimePoint now) {
   return next_time;
 }
 
-void RequestWindow::cancel_operations(VolumeId volume_id, const Error& error) {
+void RequestWindow::cancel_operations(absl::FunctionRef<bool(const Operation&)> is_selected,
+                                      const Error& error) {
   std::vector<OperationHandle> operations;
   for (auto operation = active_.begin(); operation != active_.end(); ++operation) {
-    if (operation->volume_id != volume_id || !is_block_transfer(operation->opcode)) continue;
+    if (!is_selected(*operation) || !is_block_transfer(operation->opcode)) continue;
     ++operation->request_count;  // Until it is released below.
     operations.push_back(operation);
     record_error(operation, error);
   }
-  if (const auto deferred = deferred_volumes_.extract(volume_id)) {
-    for (const Request& request : deferred.mapped().requests) release_operation(request.operation);
-  }
-  for (const Request& request : std::exchange(reissues_, {})) {
-    if (request.operation->status) {
-      reissues_.push_back(request);
-    } else {
-      release_operation(request.operation);
+  const auto drop_failed_requests = [this](std::deque<Request>& requests) {
+    for (const Request& request : std::exchange(requests, {})) {
+      if (request.operation->status) {
+        requests.push_back(request);
+      } else {
+        release_operation(request.operation);
+      }
     }
-  }
+  };
+  for (auto& [volume_id, volume] : deferred_volumes_) drop_failed_requests(volume.requests);
+  std::erase_if(deferred_volumes_, [](const auto& entry) { return entry.second.requests.empty(); });
+  drop_failed_requests(reissues_);
   for (const OperationHandle operation : operations) release_operation(operation);
 }
 
-void RequestWindow::abandon_operations(TimePoint time, const Error& error) {
+bool RequestWindow::abandon_operations(TimePoint time, const Error& error) {
   const auto is_due = [time](OperationHandle operation) { return operation->deadline <= time; };
   for (Queue& queue : queues_) std::erase_if(queue.operations, is_due);
+  std::erase_if(held_operations_, is_due);
   const auto is_request_due = [&](const Request& request) { return is_due(request.operation); };
   std::erase_if(reissues_, is_request_due);
   for (auto& [volume_id, volume] : deferred_volumes_)
     std::erase_if(volume.requests, is_request_due);
   std::erase_if(deferred_volumes_, [](const auto& entry) { return entry.second.requests.empty(); });
+  bool has_abandoned_write = false;
   for (Request& request : requests_) {
     if (request.is_finished || !is_due(request.operation)) continue;
     remove_request(request);
+    has_abandoned_write |= is_block_mutation(request.header.opcode);
     if (request.is_mutating()) {
       abandoned_sequence_number_ =
           std::max(abandoned_sequence_number_, request.header.sequence_number);
@@ -199,6 +211,7 @@ void RequestWindow::abandon_operations(TimePoint time, const Error& error) {
     operation->status = std::unexpected(error);
     finished_.splice(finished_.end(), active_, operation);
   }
+  return has_abandoned_write;
 }
 
 void RequestWindow::run_completions() {
@@ -271,6 +284,7 @@ void RequestWindow::record_error(OperationHandle operation, Error error) {
   if (operation->status) operation->status = std::unexpected(std::move(error));
   if (std::exchange(operation->is_queued, false)) {
     std::erase(operation->queue->operations, operation);
+    std::erase(held_operations_, operation);
   }
 }
 

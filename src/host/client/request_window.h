@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <deque>
 #include <list>
@@ -21,8 +23,13 @@ struct Operation {
   Bytes* reply = nullptr;       // For a control message and for kMapAllocation.
   bool needs_session = true;    // Waits until the session is open and has fenced earlier ones.
   TimePoint deadline = TimePoint::max();
+  const void* requester_id = nullptr;  // See RequesterId.
   Callback<Status> on_complete;
 };
+
+inline bool is_block_mutation(HostOpcode opcode) {
+  return opcode == HostOpcode::kWrite || opcode == HostOpcode::kZero;
+}
 
 // Returns the length of the first wire request for a range.
 uint64_t get_request_length(HostOpcode opcode, uint64_t offset, uint64_t length);
@@ -53,7 +60,9 @@ class RequestWindow {
     bool needs_retry = false;
   };
 
-  void add_operation(Operation operation);
+  // If is_held, the operation is not issued before release_held_operations().
+  void add_operation(Operation operation, bool is_held = false);
+  void release_held_operations();
   void add_failed_operation(Operation operation, Error error);
 
   // Returns a new request for the caller to send, or nullptr if there is none or no room for it.
@@ -68,11 +77,12 @@ class RequestWindow {
   void defer_request(Request& request, TimePoint resume_time);
   // Returns the next time at which to call it, if a volume still waits.
   std::optional<TimePoint> resume_deferred_volumes(TimePoint now);
-  // The volume's reads, writes and zeroes send no further request, and fail with error once those
+  // The selected reads, writes and zeroes send no further request, and fail with error once those
   // already sent are answered.
-  void cancel_operations(VolumeId volume_id, const Error& error);
+  void cancel_operations(absl::FunctionRef<bool(const Operation&)> is_selected, const Error& error);
   // Fails every operation whose deadline is at or before time, without waiting for its replies.
-  void abandon_operations(TimePoint time, const Error& error);
+  // Returns true if the pool may still apply a write or zero of theirs.
+  bool abandon_operations(TimePoint time, const Error& error);
   // Calls on_complete of the operations that had finished before the call.
   void run_completions();
 
@@ -111,13 +121,14 @@ class RequestWindow {
   Request& append_request(Request request, ClientId client_id);
   void remove_request(Request& request);
   void advance_first_unanswered();
-  static void record_error(OperationHandle operation, Error error);
+  void record_error(OperationHandle operation, Error error);
   void release_operation(OperationHandle operation);
 
   std::list<OperationState> active_;
   std::list<OperationState> finished_;
   std::list<OperationState> unused_;  // Recycled, so that an operation allocates nothing.
   std::array<Queue, kQueueCount> queues_;
+  std::deque<OperationHandle> held_operations_;  // They count as queued.
   size_t next_queue_index_ = 0;
   uint64_t split_count_ = 0;
   std::deque<Request> requests_;  // The first has the sequence number first_unanswered_.

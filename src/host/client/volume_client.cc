@@ -30,25 +30,42 @@ class VolumeClient final : public PoolClient {
                       .on_complete = std::move(on_complete)});
   }
 
-  void write(VolumeId /*volume_id*/, uint64_t offset, ByteSpan data,
+  void write(VolumeId volume_id, uint64_t offset, ByteSpan data,
              Callback<Status> on_complete) override {
-    submit_mutation({.opcode = HostOpcode::kWrite,
+    write_for_requester(nullptr, volume_id, offset, data.size(), data, std::move(on_complete));
+  }
+
+  void write_for_requester(RequesterId requester_id, VolumeId /*volume_id*/, uint64_t offset,
+                           uint64_t length, ByteSpan data, Callback<Status> on_complete) override {
+    submit_mutation({.opcode = data.empty() ? HostOpcode::kZero : HostOpcode::kWrite,
                      .offset = offset,
-                     .length = data.size(),
+                     .length = length,
                      .payload = data,
+                     .requester_id = requester_id,
                      .on_complete = std::move(on_complete)});
   }
 
-  void zero(VolumeId /*volume_id*/, uint64_t offset, uint64_t length,
+  void zero(VolumeId volume_id, uint64_t offset, uint64_t length,
             Callback<Status> on_complete) override {
-    submit_mutation({.opcode = HostOpcode::kZero,
-                     .offset = offset,
-                     .length = length,
-                     .on_complete = std::move(on_complete)});
+    write_for_requester(nullptr, volume_id, offset, length, {}, std::move(on_complete));
   }
 
   void cancel_requests(VolumeId /*volume_id*/) override {
+    for (Request& request : requests_) request.is_cancelled = true;
     location_.client->cancel_requests(location_.volume_id);
+  }
+
+  void cancel_writes(RequesterId requester_id) override {
+    for (Request& request : requests_) {
+      request.is_cancelled |= request.operation.requester_id == requester_id;
+    }
+    location_.client->cancel_writes(requester_id);
+  }
+
+  // Requires that no other volume's client with a handler shares pools_.
+  void set_resumption_handler(Callback<> on_resumption) override {
+    on_resumption_ = std::move(on_resumption);
+    forward_resumptions(*location_.client);
   }
 
   void map_allocation(VolumeId volume_id, uint64_t offset, uint64_t length,
@@ -116,6 +133,7 @@ class VolumeClient final : public PoolClient {
   struct Request {
     Operation operation;
     Location location;  // Where it was last sent.
+    bool is_cancelled = false;
   };
   using RequestHandle = std::list<Request>::iterator;
 
@@ -124,6 +142,12 @@ class VolumeClient final : public PoolClient {
     size_t unfinished_count = 0;
     Status status;
   };
+
+  void forward_resumptions(PoolClient& client) {
+    client.set_resumption_handler([this, &client] {
+      if (on_resumption_ && &client == location_.client) on_resumption_();
+    });
+  }
 
   // A move can refuse some parts of a large operation after others were applied. Splitting it here
   // keeps those from being applied again.
@@ -155,6 +179,7 @@ class VolumeClient final : public PoolClient {
                         .offset = remainder.offset,
                         .length = length,
                         .payload = remainder.payload.first(payload_size),
+                        .requester_id = remainder.requester_id,
                         .on_complete = on_part_complete});
       remainder.offset += length;
       remainder.length -= length;
@@ -167,6 +192,7 @@ class VolumeClient final : public PoolClient {
     const auto request = unused_requests_.begin();
     requests_.splice(requests_.end(), unused_requests_, request);
     request->operation = std::move(operation);
+    request->is_cancelled = false;
     send_request(request);
   }
 
@@ -184,15 +210,14 @@ class VolumeClient final : public PoolClient {
     const Operation& operation = request->operation;
     if (operation.opcode == HostOpcode::kRead) {
       client->read(volume_id, operation.offset, operation.destination, on_reply);
-    } else if (operation.opcode == HostOpcode::kWrite) {
-      client->write(volume_id, operation.offset, operation.payload, on_reply);
     } else {
-      client->zero(volume_id, operation.offset, operation.length, on_reply);
+      client->write_for_requester(operation.requester_id, volume_id, operation.offset,
+                                  operation.length, operation.payload, on_reply);
     }
   }
 
   void resend_request(RequestHandle request, Status location_status) {
-    if (location_status) {
+    if (location_status && !request->is_cancelled) {
       send_request(request);
     } else {
       finish_request(request, std::move(location_status));
@@ -200,6 +225,10 @@ class VolumeClient final : public PoolClient {
   }
 
   void finish_request(RequestHandle request, Status status) {
+    // The error also stops the remaining parts of a split operation.
+    if (request->is_cancelled) {
+      status = make_error(ErrorCode::kCancelled, "the caller has cancelled the request");
+    }
     // A write takes the claim even without an explicit attach.
     if (status && request->operation.opcode != HostOpcode::kRead) is_attached_ = true;
     unused_requests_.splice(unused_requests_.begin(), requests_, request);
@@ -297,6 +326,10 @@ class VolumeClient final : public PoolClient {
       if (!joined) co_return joined;
     }
     is_identity_checked_ = *identity;
+    if (on_resumption_) {
+      on_resumption_();
+      forward_resumptions(*destination.client);
+    }
     location_ = destination;
     co_return status;
   }
@@ -354,6 +387,7 @@ class VolumeClient final : public PoolClient {
   std::vector<Callback<Status>> location_waiters_;
   Condition refusal_condition_;
   bool is_attached_ = false;
+  Callback<> on_resumption_;
   Task<> tracking_task_;
 };
 

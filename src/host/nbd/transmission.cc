@@ -47,6 +47,19 @@ void Transmission::handle_other_connection() {
   close_if_abandoned();
 }
 
+void Transmission::handle_write_resumption() {
+  if (stream_ && stream_->is_closed_by_peer()) {
+    handle_close({ErrorCode::kUnavailable, "closed by the peer"});
+  }
+  if (!stream_ || has_disconnect_request_) cancel_writes();
+}
+
+void Transmission::cancel_writes() {
+  const Status status = make_error(ErrorCode::kCancelled, "the client has disconnected");
+  for (const auto& request : std::exchange(held_writes_, {})) finish_request(*request, status);
+  volume_.client->cancel_writes(this);
+}
+
 void Transmission::shut_down() {
   if (state_ != State::kStopped)
     status_ = make_error(ErrorCode::kCancelled, "the gateway is stopping");
@@ -87,9 +100,7 @@ void Transmission::handle_close(const Error& /*error*/) {
   }
   stream_.reset();
   stop_reading();
-  if (is_abandoned) {
-    for (const auto& request : std::exchange(held_writes_, {})) finish_request(*request, status_);
-  }
+  if (is_abandoned) cancel_writes();
   const bool was_last_client = admission_.remove_client(negotiated_.export_index);
   // Abandoned requests must not use the volume's limit, nor delay the next connection.
   if (was_last_client && is_abandoned) volume_.client->cancel_requests(volume_.volume_id);
@@ -110,6 +121,7 @@ void Transmission::handle_header(const RequestHeader& header) {
         make_error(ErrorCode::kProtocolError, "request magic {:#x} is invalid", header.magic.get());
   }
   if (!status_ || command == Command::kDisconnect) {
+    has_disconnect_request_ = true;
     stop_reading();
     return;
   }
@@ -190,10 +202,9 @@ void Transmission::submit_request(std::unique_ptr<Request> request) {
   };
   if (command == Command::kRead) {
     volume_.client->read(volume_.volume_id, offset, buffer, std::move(on_complete));
-  } else if (command == Command::kWrite) {
-    volume_.client->write(volume_.volume_id, offset, buffer, std::move(on_complete));
   } else {
-    volume_.client->zero(volume_.volume_id, offset, length, std::move(on_complete));
+    volume_.client->write_for_requester(this, volume_.volume_id, offset, length, buffer,
+                                        std::move(on_complete));
   }
 }
 

@@ -23,10 +23,14 @@ class Transmission final : private StreamHandler {
   void shut_down();
   // Must be called when the export has another connection, before either submits a further request.
   void handle_other_connection();
+  // Must be called when another gateway may have written the volume. If the client has
+  // disconnected, it may have repeated its writes there, so the unfinished ones are cancelled.
+  void handle_write_resumption();
   [[nodiscard]] size_t get_export_index() const { return negotiated_.export_index; }
 
  private:
   void stop_reading();
+  void cancel_writes();
 
   enum class State : uint8_t {
     kReadingHeader,
@@ -74,6 +78,7 @@ class Transmission final : private StreamHandler {
   Condition stop_condition_;
   Task<> admission_task_;
   bool shares_export_ = false;  // It has been open together with another connection.
+  bool has_disconnect_request_ = false;
   bool is_attached_ = false;
   std::vector<std::unique_ptr<Request>> held_writes_;  // They wait for attachment_task_.
   Task<> attachment_task_;

@@ -8,6 +8,13 @@ namespace pairstore::nbd {
 
 void TransmissionServer::open_sessions() {
   for (const NbdExport& volume : exports_) {
+    volume.client->set_resumption_handler([this, &volume] {
+      for (Transmission* transmission : transmissions_) {
+        if (exports_[transmission->get_export_index()].client == volume.client) {
+          transmission->handle_write_resumption();
+        }
+      }
+    });
     session_tasks_.push_back(
         volume.is_read_only ? volume.client->open_session()
                             : volume.client->attach_volume(volume.volume_id, /*is_forced=*/false));

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """With an instance_name, a new process fences an old one that still runs.
 
 The old process has opened `data`. The new one, with the same instance_name, opens and writes `data`

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """After a client moves to another gateway, no write that it left unanswered is applied after its
 first write there, if the old gateway has no other client of the volume.
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A write that failed with kTimeout is never applied after a write that starts later on the same
 Cluster (docs/hosts.md, include/pairstore/client.h).
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """After a client moves to another gateway, no old write follows its first write there, if the old
 gateway has no other client of the volume.
 

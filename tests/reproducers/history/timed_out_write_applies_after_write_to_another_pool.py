@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A write that failed with kTimeout never applies after a later write on that Cluster.
 
 One Cluster writes two volumes in different pools. The host's packets to the first pool's owner are

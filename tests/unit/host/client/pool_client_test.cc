@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "host/client/request_dispatcher.h"
 #include "unit/host/client/scripted_controller.h"
 #include "unit/host/client/simulated_loop_test.h"
 
@@ -374,6 +375,71 @@ TEST_F(PoolClientTest, CloseCancelsRequestsThatOutlastItsTimeout) {
   start_write();
   EXPECT_EQ(run_task(client_->close_session(1s)).error().code, kTimeout);
   EXPECT_THAT(results_, ElementsAre(kCancelled));
+}
+
+TEST_F(PoolClientTest, WritesThatTheResumptionHandlerCancelsAreNotReissued) {
+  open_session();
+  const int departed_requester = 0;
+  client_->set_resumption_handler([&] { client_->cancel_writes(&departed_requester); });
+  client_->write_for_requester(&departed_requester, 1, 0, kSectorSize, view_as_bytes(sector_),
+                               make_result_recorder());
+  start_write(kSectorSize);
+  take_request().send_reply(kWritesSuspended);
+  take_request().send_reply(kWritesSuspended);
+  take_request().send_reply();  // Of resume_writes.
+  const Request reissued = take_request();
+  EXPECT_EQ(reissued.header.offset, kSectorSize);
+  EXPECT_THAT(get_requests(), IsEmpty());
+  reissued.send_reply();
+  EXPECT_THAT(get_results(), ElementsAre(kCancelled, kOk));
+}
+
+class PoolClientGroupTest : public PoolClientTest {
+ protected:
+  PoolClientGroupTest() {
+    open_session(options_);
+    other_controller_.set_announcement(ScriptedController::make_ownership(1));
+    auto task = other_client_->open_session();
+    deliver_messages();
+    other_controller_.requests.at(0).grant_session(kClientId);
+    other_controller_.requests.clear();
+    EXPECT_TRUE(run_task(std::move(task)));
+  }
+
+  void start_other_write() {
+    other_client_->write(1, 0, view_as_bytes(sector_), make_result_recorder());
+    deliver_messages();
+  }
+
+  PoolClientOptions options_{.request_timeout = 1s, .group = std::make_shared<DispatcherGroup>()};
+  PoolLocator other_pool_{.cluster = &cluster_, .pool_index = 1};
+  ScriptedController other_controller_{runtime_, get_controller_endpoint(other_pool_, 1)};
+  std::unique_ptr<PoolClient> other_client_ = create_pool_client(runtime_, other_pool_, options_);
+};
+
+TEST_F(PoolClientGroupTest, WriteWaitsUntilATimedOutWriteInAnotherPoolCannotApply) {
+  start_write();
+  const Request abandoned = take_request();
+  run_task(sleep_for(runtime_, 1100ms));
+  ASSERT_THAT(get_results(), ElementsAre(kTimeout));
+  start_other_write();
+  EXPECT_THAT(other_controller_.requests, IsEmpty());
+  const Request barrier = take_request();
+  EXPECT_GT(barrier.header.first_unanswered, abandoned.header.sequence_number);
+  barrier.send_reply();
+  deliver_messages();
+  EXPECT_THAT(other_controller_.requests, SizeIs(1));
+}
+
+TEST_F(PoolClientGroupTest, FenceInOnePoolFailsPresentAndLaterClients) {
+  start_write();
+  take_request().send_reply(kFenced);
+  deliver_messages();
+  start_other_write();
+  other_client_ = create_pool_client(runtime_, other_pool_, options_);
+  start_other_write();
+  EXPECT_THAT(get_results(), ElementsAre(kFenced, kFenced, kFenced));
+  EXPECT_THAT(other_controller_.requests, IsEmpty());
 }
 
 }  // namespace

@@ -27,6 +27,8 @@ class ScriptedPoolClient final : public PoolClient {
   void zero(VolumeId, uint64_t, uint64_t, Callback<Status> on_complete) override {
     requests.push_back(std::move(on_complete));
   }
+  void cancel_writes(RequesterId) override { ++cancellation_count; }
+  void set_resumption_handler(Callback<> handler) override { on_resumption = std::move(handler); }
   void map_allocation(VolumeId, uint64_t, uint64_t,
                       Callback<Result<proto::AllocationMap>>) override {
     ++map_count;
@@ -52,6 +54,8 @@ class ScriptedPoolClient final : public PoolClient {
   std::string last_written_data;
   uint64_t volume_size = kGiB;
   size_t map_count = 0;
+  size_t cancellation_count = 0;
+  Callback<> on_resumption;
   bool has_session = false;
 };
 

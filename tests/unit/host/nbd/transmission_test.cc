@@ -129,5 +129,26 @@ TEST_F(TransmissionTest, NoSuccessorCanListenWhileRequestsAreDraining) {
   EXPECT_FALSE(successor_pool.has_session);
 }
 
+TEST_F(TransmissionTest, CloseCancelsWritesAlthoughTheExportHasAnotherClient) {
+  open_export().send_request(kWrite, 512);
+  open_export().send_request(kWrite, 512);
+  ASSERT_EQ(count_pool_requests(), 2);
+  clients_.pop_front();
+  deliver_messages();
+  EXPECT_EQ(pool_.cancellation_count, 1);
+}
+
+TEST_F(TransmissionTest, ResumptionCancelsWritesOnlyAfterADisconnectRequest) {
+  RawClient& client = open_export();
+  client.send_request(kWrite, 512);
+  ASSERT_EQ(count_pool_requests(), 1);
+  pool_.on_resumption();
+  client.send_request(kDisconnect);
+  deliver_messages();
+  EXPECT_EQ(pool_.cancellation_count, 0);
+  pool_.on_resumption();
+  EXPECT_EQ(pool_.cancellation_count, 1);
+}
+
 }  // namespace
 }  // namespace pairstore::nbd
