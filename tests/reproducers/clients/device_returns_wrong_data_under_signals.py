@@ -3,7 +3,7 @@
 There is no fault. In a guest with Debian's Linux 6.12, twelve processes write and verify their own
 ranges of /dev/nbd0 with O_DIRECT. Each has an interval timer with an empty SA_RESTART handler, as
 databases and language runtimes do. Each round starts with a newly loaded driver.
-Two of three rounds then select mq-deadline, as a udev rule may, and one of them restarts the gateway.
+Two of three rounds then select mq-deadline, as udev may, and one of those restarts the gateway.
 --no-scheduler keeps the timers, and sets queue/scheduler to `none`.
 --control leaves the timers out.
 """
