@@ -13,6 +13,7 @@ import pytest
 
 from end_to_end.test_writers import BLOCK_SIZE, ReconnectingClient, read_block, stop_under_client
 from harness.gateway import Gateway
+from harness.machines import make_machine
 from harness.waiting import wait_until
 
 REFUSAL = "the default export was volume 'data'"
@@ -135,6 +136,25 @@ def test_client_that_closed_with_an_unanswered_write_is_protected(cluster, start
         named_handle.flush()
     with start_on_socket("other") as gateway:
         assert_default_export_is_refused(gateway)
+
+
+@pytest.mark.parametrize("has_other_writer", [True, False])
+def test_client_of_a_shared_volume_resumes_once_the_other_writers_have_left(
+    cluster, start_on_socket, has_other_writer
+):
+    cluster.run("volume", "share", "data")
+    with Gateway(make_machine(cluster, "db2"), ["data"]) as other:
+        with start_on_socket("data") as gateway:
+            handle = gateway.connect("data")
+            handle.pwrite(b"a" * BLOCK_SIZE, 0)
+            if not has_other_writer:
+                path = Path(f"{gateway.socket_path}.clients")
+                shared_record = path.read_text()
+                other.stop()
+                wait_until(lambda: path.read_text() != shared_record)
+    with start_on_socket("data") as gateway:
+        with pytest.raises(nbd.Error) if has_other_writer else contextlib.nullcontext():
+            gateway.connect("data").pwrite(b"b" * BLOCK_SIZE, 0)
 
 
 def test_client_file_of_version_1_protects_the_default_export(cluster, start_on_socket):

@@ -38,12 +38,23 @@ bool is_resumption_refused(const Status& status) {
          code == ErrorCode::kReservationConflict;
 }
 
+ClaimResult claim_device_volume(const ClaimRequest& request, const std::string& name,
+                                DeviceAttachment& attachment) {
+  ClaimResult claim = claim_volumes(request, {name});
+  if (!claim.status) return claim;
+  const Result<WriterState> writers = query_writer_state(request, name);
+  claim.status = writers ? attachment.admit_device(*writers, claim.volumes.front().is_read_only)
+                         : forward_error(writers);
+  if (!claim.status && !request.resumed_identity) release_volumes(request, claim.volumes);
+  return claim;
+}
+
 Status attach_to_device(ClaimRequest request, const AttachArguments& arguments,
                         DeviceAttachment& attachment) {
   if (Status status = attachment.check_availability(); !status) return status;
   const std::string& name = arguments.volume_names.front();
   request.resumed_identity = attachment.read_attached_identity();
-  ClaimResult claim = claim_volumes(request, {name});
+  ClaimResult claim = claim_device_volume(request, name, attachment);
   if (request.resumed_identity && is_resumption_refused(claim.status)) {
     if (!attachment.detach_unused_device()) {
       return make_error(claim.status.error().code,
@@ -52,7 +63,7 @@ Status attach_to_device(ClaimRequest request, const AttachArguments& arguments,
                         arguments.device_path, claim.status.error().message);
     }
     request.resumed_identity.reset();
-    claim = claim_volumes(request, {name});
+    claim = claim_device_volume(request, name, attachment);
   }
   if (!claim.status) return claim.status;
   Status status = run_device_gateway(claim.volumes.front(), attachment, arguments.metrics_address);

@@ -36,6 +36,8 @@ void add_search_result(SearchState& search, const PoolLocator& pool,
   if (!search.result) {
     search.result = VolumeDescription{
         pool, info.id(), info.name(), info.size_bytes(), info.is_read_only(), info.identity()};
+    search.result->access = info.access();
+    search.result->writer_change_count = info.writer_change_count();
     for (const auto& writer : info.access().writers()) {
       search.result->writers.push_back(get_stored_identity(writer, writer.name()));
     }

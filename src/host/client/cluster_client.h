@@ -20,6 +20,8 @@ struct VolumeDescription {
   bool is_read_only = false;
   proto::VolumeIdentity identity;
   std::vector<WriterIdentity> writers;  // For a registered host, only its own.
+  proto::VolumeAccess access;
+  uint64_t writer_change_count = 0;
 };
 
 using VolumeLocator = Task<Result<PoolLocator>> (*)(Clock&, const ClusterConfig&, std::string);

@@ -2,16 +2,19 @@
 
 #include <algorithm>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 
+#include "host/gateway/export_connection.h"
 #include "host/gateway/process_info.h"
 #include "runtime/linux/errno_error.h"
 
 namespace pairstore {
 namespace {
 
-constexpr std::string_view kClientFileHeader = "pairstore-clients 2";
-// Version 1 lacks the last two fields of each line.
+constexpr std::string_view kClientFileHeader = "pairstore-clients 3";
+// Each earlier version lacks the last two fields of its successor's lines.
+constexpr std::string_view kSecondClientFileHeader = "pairstore-clients 2";
 constexpr std::string_view kFirstClientFileHeader = "pairstore-clients 1";
 
 bool may_be_running(const ClientRecord& client) {
@@ -27,9 +30,10 @@ bool have_same_process_and_export(const ClientRecord& first, const ClientRecord&
 }
 
 std::string format_client_record(const ClientRecord& client, size_t connection_count) {
-  return fmt::format("{} {} {} {} {} {} {} {:d} {}\n", client.boot_id, client.process_id,
+  return fmt::format("{} {} {} {} {} {} {} {:d} {} {:d} {}\n", client.boot_id, client.process_id,
                      client.start_time, client.volume_name, client.volume_uuid, client.content_id,
-                     client.writer_change_count, client.is_default_export, connection_count);
+                     client.writers.change_count, client.is_default_export, connection_count,
+                     client.writers.has_other_writer, std::to_underlying(client.usage));
 }
 
 }  // namespace
@@ -38,12 +42,18 @@ void ClientRegistry::load_records() {
   std::ifstream file(path_);
   std::string header;
   std::getline(file, header);
-  if (header != kClientFileHeader && header != kFirstClientFileHeader) return;
+  if (header != kClientFileHeader && header != kSecondClientFileHeader &&
+      header != kFirstClientFileHeader)
+    return;
   ClientRecord client;
   size_t connection_count = 1;
   while (file >> client.boot_id >> client.process_id >> client.start_time >> client.volume_name >>
-         client.volume_uuid >> client.content_id >> client.writer_change_count) {
-    if (header == kClientFileHeader) file >> client.is_default_export >> connection_count;
+         client.volume_uuid >> client.content_id >> client.writers.change_count) {
+    if (header != kFirstClientFileHeader) file >> client.is_default_export >> connection_count;
+    if (unsigned usage = 0;
+        header == kClientFileHeader && file >> client.writers.has_other_writer >> usage) {
+      client.usage = static_cast<ClientUsage>(usage);
+    }
     if (client.boot_id != boot_id_ || !may_be_running(client)) continue;
     earlier_counts_[client] = connection_count;
     if (header == kFirstClientFileHeader) {
@@ -63,17 +73,49 @@ std::vector<ClientRecord> ClientRegistry::list_earlier_records(const ClientRecor
   return records;
 }
 
+std::vector<ClientRecord> ClientRegistry::list_neighbour_records(const ClientRecord& client) const {
+  std::vector<ClientRecord> records;
+  std::error_code error;
+  const std::filesystem::path own_path = std::filesystem::absolute(path_, error);
+  for (std::filesystem::directory_iterator entry(own_path.parent_path(), error), end;
+       !error && entry != end; entry.increment(error)) {
+    const std::filesystem::path& path = entry->path();
+    std::error_code type_error;
+    if (path.extension() != own_path.extension() || !entry->is_regular_file(type_error)) continue;
+    const std::string socket_path = path.parent_path() / path.stem();
+    ClientRegistry neighbour(socket_path, boot_id_);
+    neighbour.load_records();
+    const std::vector<ClientRecord> earlier = neighbour.list_earlier_records(client);
+    if (!earlier.empty() && is_socket_unused(socket_path)) {
+      records.insert(records.end(), earlier.begin(), earlier.end());
+    }
+  }
+  return records;
+}
+
+bool ClientRegistry::has_writing_connection(const std::string& volume_name) const {
+  return std::ranges::any_of(connections_, [&volume_name](const auto& entry) {
+    return entry.second.volume_name == volume_name && entry.second.usage == ClientUsage::kWriting;
+  });
+}
+
 Result<uint64_t> ClientRegistry::add_connection(const std::vector<ClientRecord>& clients) {
   auto previous_counts = earlier_counts_;
   ++last_connection_id_;
+  bool is_file_current = true;
   for (const ClientRecord& client : clients) {
-    const std::vector<ClientRecord> earlier = list_earlier_records(client);
-    if (!earlier.empty() && --earlier_counts_[earlier.front()] == 0) {
-      earlier_counts_.erase(earlier.front());
+    std::vector<ClientRecord> earlier = list_earlier_records(client);
+    std::erase_if(earlier,
+                  [&client](const ClientRecord& record) { return record.usage > client.usage; });
+    const auto replaced = std::ranges::max_element(earlier, {}, &ClientRecord::usage);
+    is_file_current = is_file_current && replaced != earlier.end() && *replaced == client;
+    if (replaced != earlier.end() && --earlier_counts_[*replaced] == 0) {
+      earlier_counts_.erase(*replaced);
     }
     connections_.emplace(last_connection_id_, client);
   }
-  const Status status = save_records();
+  // A client whose record is unchanged resumes even if the file system is full.
+  const Status status = is_file_current ? Status() : save_records();
   if (status) return last_connection_id_;
   connections_.erase(last_connection_id_);
   earlier_counts_ = std::move(previous_counts);
@@ -89,6 +131,29 @@ Status ClientRegistry::remove_connection(uint64_t connection_id, bool may_reconn
   std::erase_if(earlier_counts_, [](const auto& entry) { return !may_be_running(entry.first); });
   while (const auto node = connections_.extract(connection_id)) ++earlier_counts_[node.mapped()];
   return {};
+}
+
+Status ClientRegistry::close_idle_connection(uint64_t connection_id) {
+  std::erase_if(earlier_counts_, [](const auto& entry) { return !may_be_running(entry.first); });
+  while (const auto node = connections_.extract(connection_id)) {
+    ClientRecord& client = node.mapped();
+    if (!client.is_default_export || client.process_id == 0) continue;
+    client.usage = ClientUsage::kClosed;
+    client.writers = {};
+    earlier_counts_[client] = 1;
+  }
+  return save_records();
+}
+
+Status ClientRegistry::update_writer_state(const std::string& volume_name,
+                                           const WriterState& writers) {
+  bool has_changed = false;
+  for (auto& [connection_id, client] : connections_) {
+    if (client.volume_name != volume_name || client.writers.change_count > writers.change_count)
+      continue;
+    has_changed |= std::exchange(client.writers, writers) != writers;
+  }
+  return has_changed ? save_records() : Status();
 }
 
 // The file needs no sync, because its processes do not outlive the page cache.

@@ -7,8 +7,16 @@
 #include <vector>
 
 #include "base/error.h"
+#include "host/gateway/writer_state.h"
 
 namespace pairstore {
+
+// The values are part of the file format. A connection replaces only a record of at most its own.
+enum class ClientUsage : uint8_t {
+  kClosed = 0,  // It was idle and has closed. Only the volume of its default export matters.
+  kReading = 1,
+  kWriting = 2,
+};
 
 // A process's connection, and its volume at the time of the handshake.
 struct ClientRecord {
@@ -19,7 +27,8 @@ struct ClientRecord {
   std::string volume_name;
   std::string volume_uuid;
   uint64_t content_id = 0;
-  uint64_t writer_change_count = 0;
+  WriterState writers;
+  ClientUsage usage = ClientUsage::kWriting;
 
   auto operator<=>(const ClientRecord&) const = default;
 };
@@ -35,12 +44,19 @@ class ClientRegistry {
   void load_records();
   // Returns the interrupted connections that have the process and the export name of client.
   [[nodiscard]] std::vector<ClientRecord> list_earlier_records(const ClientRecord& client) const;
+  // The same, for the other sockets of this directory on which no gateway listens.
+  [[nodiscard]] std::vector<ClientRecord> list_neighbour_records(const ClientRecord& client) const;
+  [[nodiscard]] bool has_writing_connection(const std::string& volume_name) const;
   [[nodiscard]] const std::string& get_path() const { return path_; }
 
   // Replaces one of list_earlier_records() for each process of a connection, and returns a positive
   // connection ID.
   Result<uint64_t> add_connection(const std::vector<ClientRecord>& clients);
   Status remove_connection(uint64_t connection_id, bool may_reconnect);
+  // For a connection that was idle when it closed. The process may still reconnect.
+  Status close_idle_connection(uint64_t connection_id);
+  // Gives the open connections of the volume this state, unless theirs is newer.
+  Status update_writer_state(const std::string& volume_name, const WriterState& writers);
   [[nodiscard]] Status save_records() const;
 
  private:

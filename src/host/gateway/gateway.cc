@@ -18,12 +18,17 @@ constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
 constexpr Duration kSizeQueryInterval = std::chrono::seconds(1);
 
 // A volume never shrinks. After a failed query, the device's own requests report the cause.
-Task<> track_volume_size(Clock& clock, const NbdExport& volume, DeviceAttachment& attachment) {
+Task<> track_volume_size(Clock& clock, const NbdExport& volume, const WriterIdentity& gateway,
+                         DeviceAttachment& attachment) {
   while (true) {
     co_await sleep_for(clock, kSizeQueryInterval);
     const auto query = query_export(volume);
     const auto info = co_await query;
-    if (info) attachment.record_volume_size(info->size_bytes());
+    if (!info) continue;
+    attachment.record_volume_size(info->size_bytes());
+    if (is_only_writer(gateway, info->access())) {
+      attachment.update_writer_state({.change_count = info->writer_change_count()});
+    }
   }
 }
 
@@ -51,11 +56,12 @@ Status serve_volumes(std::span<const VolumeDescription> volumes, const std::stri
   Task<> size_task;
   if (attachment != nullptr) {
     exports.front().current_size_bytes = &attachment->get_volume_size();
-    size_task = track_volume_size(**runtime, exports.front(), *attachment);
+    size_task = track_volume_size(**runtime, exports.front(), identity->writer, *attachment);
   }
   const auto server = start_nbd_server(
       **runtime, {.host = socket_path}, exports, limits,
-      create_reconnect_guard(std::move(*workers), volumes, socket_path, (*runtime)->get_boot_id()));
+      create_reconnect_guard(**runtime, std::move(*workers), exports, identity->writer, socket_path,
+                             (*runtime)->get_boot_id()));
   if (!server) return forward_error(server);
   const auto metrics_server =
       metrics_address ? start_metrics_server(*metrics_address, metric_sources) : nullptr;

@@ -4,30 +4,38 @@
 #include "host/gateway/client_registry.h"
 #include "host/gateway/process_info.h"
 #include "protocol/volume_identity.h"
+#include "runtime/condition.h"
 #include "runtime/linux/detached_stream.h"
 
 namespace pairstore {
 namespace {
 
+constexpr Duration kWriterQueryInterval = std::chrono::seconds(1);
+
 // Returns an empty string if the volume is as the client left it.
-std::string_view describe_volume_change(const ClientRecord& earlier, const ClientRecord& current,
-                                        bool is_read_only) {
+std::string_view describe_volume_change(const ClientRecord& earlier, const ClientRecord& current) {
+  if (earlier.usage == ClientUsage::kClosed) return "";
   // A pool of release 0.1.0 reports no identity.
   if (earlier.volume_uuid == Uuid().to_text()) return "";
   if (earlier.volume_uuid != current.volume_uuid) return "replaced by another of its name";
   if (earlier.content_id != current.content_id) return "restored from a snapshot or rolled back";
-  if (!is_read_only && earlier.writer_change_count != current.writer_change_count)
-    return "claimed by another writer";
-  return "";
+  if (current.usage != ClientUsage::kWriting ||
+      !may_other_writer_have_written(earlier.writers, current.writers)) {
+    return "";
+  }
+  return earlier.writers.change_count == current.writers.change_count ? "shared with another writer"
+                                                                      : "claimed by another writer";
 }
 
 class ReconnectGuard final : public nbd::ConnectionServer {
  public:
-  ReconnectGuard(std::unique_ptr<nbd::ConnectionServer> server,
-                 std::span<const VolumeDescription> volumes, const std::string& socket_path,
-                 uint64_t boot_id)
-      : server_(std::move(server)),
+  ReconnectGuard(Clock& clock, std::unique_ptr<nbd::ConnectionServer> server,
+                 std::span<const NbdExport> volumes, WriterIdentity gateway,
+                 const std::string& socket_path, uint64_t boot_id)
+      : clock_(clock),
+        server_(std::move(server)),
         volumes_(volumes),
+        gateway_(std::move(gateway)),
         boot_id_(boot_id),
         registry_(socket_path, boot_id) {}
 
@@ -36,6 +44,7 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     registry_.load_records();
     log_failure(registry_.save_records());
     server_->open_sessions();
+    for (const NbdExport& volume : volumes_) tracking_tasks_.push_back(track_writers(volume));
   }
 
   // The record precedes the reply, from which on the client takes the export for this volume.
@@ -47,7 +56,11 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     }
     for (const ClientRecord& client : clients) {
       const std::vector<ClientRecord> earlier_records = registry_.list_earlier_records(client);
-      for (const ClientRecord& earlier : earlier_records) {
+      // A symbolic link may have led the process to another socket before.
+      const bool may_be_redirected =
+          earlier_records.empty() && client.is_default_export && client.process_id != 0;
+      for (const ClientRecord& earlier :
+           may_be_redirected ? registry_.list_neighbour_records(client) : earlier_records) {
         if (earlier.volume_name != client.volume_name) return refuse_other_volume(earlier, client);
       }
       for (const ClientRecord& earlier : earlier_records) {
@@ -68,7 +81,10 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     const auto transmission = server_->serve_connection(std::move(stream), negotiated);
     const Status status = co_await transmission;
     if (negotiated.connection_id != 0) {
-      log_failure(registry_.remove_connection(negotiated.connection_id, /*may_reconnect=*/!status));
+      const bool was_idle = !status && status.error().code == ErrorCode::kUnavailable;
+      log_failure(was_idle ? registry_.close_idle_connection(negotiated.connection_id)
+                           : registry_.remove_connection(negotiated.connection_id,
+                                                         /*may_reconnect=*/!status));
     }
     co_return status;
   }
@@ -78,16 +94,31 @@ class ReconnectGuard final : public nbd::ConnectionServer {
   }
 
  private:
+  // Writers that have come and gone while a client was connected must not count against it.
+  Task<> track_writers(const NbdExport& volume) {
+    while (true) {
+      co_await sleep_for(clock_, kWriterQueryInterval);
+      if (!registry_.has_writing_connection(volume.name)) continue;
+      const auto query = query_export(volume);
+      const auto info = co_await query;
+      if (!info || !is_only_writer(gateway_, info->access())) continue;
+      log_failure(registry_.update_writer_state(volume.name,
+                                                {.change_count = info->writer_change_count()}));
+    }
+  }
+
   [[nodiscard]] ClientRecord describe_client(pid_t process_id,
                                              const nbd::NegotiatedExport& negotiated) const {
-    return {.boot_id = boot_id_,
-            .process_id = process_id,
-            .start_time = read_process_start_time(process_id),
-            .is_default_export = negotiated.is_default_export,
-            .volume_name = volumes_[negotiated.export_index].name,
-            .volume_uuid = format_volume_uuid(negotiated.identity),
-            .content_id = negotiated.identity.content_id(),
-            .writer_change_count = negotiated.writer_change_count};
+    return {
+        .boot_id = boot_id_,
+        .process_id = process_id,
+        .start_time = read_process_start_time(process_id),
+        .is_default_export = negotiated.is_default_export,
+        .volume_name = volumes_[negotiated.export_index].name,
+        .volume_uuid = format_volume_uuid(negotiated.identity),
+        .content_id = negotiated.identity.content_id(),
+        .writers = make_writer_state(gateway_, negotiated.access, negotiated.writer_change_count),
+        .usage = negotiated.is_read_only ? ClientUsage::kReading : ClientUsage::kWriting};
   }
 
   [[nodiscard]] std::string describe_restart_step(const ClientRecord& client) const {
@@ -110,8 +141,7 @@ class ReconnectGuard final : public nbd::ConnectionServer {
   // Returns false if the client is not outdated.
   bool restrict_outdated_client(const ClientRecord& earlier, const ClientRecord& client,
                                 nbd::NegotiatedExport& negotiated) {
-    const std::string_view change =
-        describe_volume_change(earlier, client, negotiated.is_read_only);
+    const std::string_view change = describe_volume_change(earlier, client);
     if (change.empty()) return false;
     const std::string message = fmt::format(
         "volume '{}' has been {} since process {} was last connected, so its cached data is "
@@ -129,19 +159,23 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     if (!status) logger_.log_warning("{}", status.error().message);
   }
 
+  Clock& clock_;
   std::unique_ptr<nbd::ConnectionServer> server_;
-  std::span<const VolumeDescription> volumes_;
+  std::span<const NbdExport> volumes_;
+  WriterIdentity gateway_;
   uint64_t boot_id_;
   ClientRegistry registry_;
   Logger logger_{"nbd"};
+  std::vector<Task<>> tracking_tasks_;
 };
 
 }  // namespace
 
 std::unique_ptr<nbd::ConnectionServer> create_reconnect_guard(
-    std::unique_ptr<nbd::ConnectionServer> server, std::span<const VolumeDescription> volumes,
-    const std::string& socket_path, uint64_t boot_id) {
-  return std::make_unique<ReconnectGuard>(std::move(server), volumes, socket_path, boot_id);
+    Clock& clock, std::unique_ptr<nbd::ConnectionServer> server, std::span<const NbdExport> volumes,
+    const WriterIdentity& gateway, const std::string& socket_path, uint64_t boot_id) {
+  return std::make_unique<ReconnectGuard>(clock, std::move(server), volumes, gateway, socket_path,
+                                          boot_id);
 }
 
 }  // namespace pairstore

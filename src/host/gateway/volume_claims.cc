@@ -71,6 +71,20 @@ ClaimResult claim_volumes(const ClaimRequest& request, const std::set<std::strin
   return result;
 }
 
+Result<WriterState> query_writer_state(const ClaimRequest& request, const std::string& name) {
+  WriterState writers;
+  const auto query_volume = [&](UringRuntime& runtime, ClusterClient& client) -> Status {
+    const auto volume = runtime.run_task(client.find_mapped_volume(name));
+    if (!volume) return forward_error(volume);
+    writers =
+        make_writer_state(request.gateway.writer, volume->access, volume->writer_change_count);
+    return {};
+  };
+  const Status status = run_claim_client(request, /*keeps_claims=*/true, query_volume);
+  if (!status) return forward_error(status);
+  return writers;
+}
+
 void release_volumes(const ClaimRequest& request, std::span<const VolumeDescription> volumes) {
   // The last session that joins a claim releases it when it closes.
   const auto join_claims = [&](UringRuntime& runtime, ClusterClient& client) {

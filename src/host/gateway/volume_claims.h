@@ -5,6 +5,7 @@
 
 #include "host/client/cluster_client.h"
 #include "host/gateway/gateway_identity.h"
+#include "host/gateway/writer_state.h"
 
 namespace pairstore {
 
@@ -24,6 +25,8 @@ struct ClaimResult {
 
 // The claims stay with the gateway.
 ClaimResult claim_volumes(const ClaimRequest& request, const std::set<std::string>& names);
+// Returns the state as of the call, so that it includes the effect of an earlier claim.
+Result<WriterState> query_writer_state(const ClaimRequest& request, const std::string& name);
 // Releases the claims that no running gateway uses.
 void release_volumes(const ClaimRequest& request, std::span<const VolumeDescription> volumes);
 

@@ -45,7 +45,8 @@ class ListeningServer final : public NbdServer {
   Task<> run_connection(std::unique_ptr<Stream> stream) {
     const auto task = negotiate_and_transmit(std::move(stream));
     const Status status = co_await task;
-    if (!status && status.error().code != ErrorCode::kCancelled) {
+    if (!status && status.error().code != ErrorCode::kCancelled &&
+        status.error().code != ErrorCode::kUnavailable) {
       logger_.log_warning("closed a connection: {}", status.error().message);
     }
   }

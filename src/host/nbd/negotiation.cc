@@ -208,6 +208,7 @@ class Negotiation final : private StreamHandler {
     result_.current_size_bytes = volume.current_size_bytes;
     result_.identity = info->identity();
     result_.writer_change_count = info->writer_change_count();
+    result_.access = info->access();
     co_return true;
   }
 

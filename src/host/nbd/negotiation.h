@@ -17,6 +17,7 @@ struct NegotiatedExport {
   // The volume as of the handshake. See proto::VolumeInfo.
   proto::VolumeIdentity identity;
   uint64_t writer_change_count = 0;
+  proto::VolumeAccess access;
   // Errors for every write, and for every request, of a client that has outdated cached data.
   Status write_permission;
   Status read_permission;

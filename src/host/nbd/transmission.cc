@@ -97,6 +97,8 @@ void Transmission::handle_close(const Error& /*error*/) {
   const bool is_abandoned = state_ != State::kStopped;
   if (is_abandoned && request_bytes_ > 0) {
     status_ = make_error(ErrorCode::kCancelled, "the client left requests unanswered");
+  } else if (is_abandoned) {
+    status_ = make_error(ErrorCode::kUnavailable, "the client closed without NBD_CMD_DISC");
   }
   stream_.reset();
   stop_reading();

@@ -17,7 +17,8 @@ class Transmission final : private StreamHandler {
 
   // Ends once the connection has closed and the pool has answered all of its requests. Returns an
   // error if the client violated the protocol. Returns kCancelled if shut_down() has disconnected
-  // it, or if it has closed the connection with unanswered requests.
+  // it, or if it has closed the connection with unanswered requests, and kUnavailable if it has
+  // closed an idle one without NBD_CMD_DISC.
   Task<Status> serve_requests();
   // Reads no more requests. The connection closes once those already submitted are answered.
   void shut_down();

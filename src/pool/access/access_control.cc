@@ -24,6 +24,7 @@ Status AccessControl::load(const proto::PoolMetadata& metadata) {
   claims_.remove_all_volumes();
   persistent_reservations_.remove_all_volumes();
   claims_.set_typed_writers(state.has_typed_writers());
+  claims_.set_strict_fences(state.has_strict_fences());
   last_volume_id_without_nguid_ = state.last_volume_id_without_nguid();
   mappings_by_credential_.clear();
   mappings_by_volume_.clear();
@@ -51,6 +52,7 @@ void AccessControl::save_attributes(proto::AccessState& state) const {
   for (const auto& [name, host] : hosts_.get_records()) *state.add_hosts() = host;
   writer_sessions_.save(claims_.get_rules(), state);
   state.set_has_typed_writers(has_typed_writers());
+  state.set_has_strict_fences(claims_.has_strict_fences());
   for (const auto& [host_name, allocator] : lun_allocators_) {
     proto::AccessState::LunCursor& cursor = *state.add_lun_cursors();
     cursor.set_host_name(host_name);
@@ -101,7 +103,11 @@ proto::VolumeAccess AccessControl::describe_own_writers(VolumeId volume_id,
                                                         CredentialId credential_id) const {
   proto::VolumeAccess access;
   for (const WriterIdentity& writer : claims_.list_writers(volume_id)) {
-    if (writer.host_name != get_host_name(credential_id)) continue;
+    if (writer.host_name != get_host_name(credential_id)) {
+      access.set_has_writer_of_other_host(true);
+      continue;
+    }
+    if (claims_.get_claim(volume_id).is_held) access.set_writer_host_name(writer.host_name);
     proto::VolumeAccess::Writer& entry = *access.add_writers();
     entry.set_name(format_writer_name(writer));
     *entry.mutable_identity() = encode_writer_identity(writer);
@@ -112,6 +118,7 @@ proto::VolumeAccess AccessControl::describe_own_writers(VolumeId volume_id,
 proto::VolumeAccess AccessControl::describe_exported_volume(VolumeId volume_id) const {
   proto::VolumeAccess access = describe_volume(volume_id);
   access.clear_fenced_client_ids();
+  access.clear_last_forgotten_client_id();
   if (access.persistent_reservation().registrations().empty()) {
     access.clear_persistent_reservation();  // So that a pool below level 3 accepts the volume.
   }
@@ -298,6 +305,7 @@ Status AccessControl::check_follower(ClientId client_id, const proto::VolumeAcce
     return is_fence_of(fence, client) && is_fenced_client(fence, client);
   };
   if (absl::c_none_of(access.fences(), excludes_client) &&
+      !may_be_forgotten_client(access.last_forgotten_client_id(), client) &&
       !absl::c_linear_search(access.fenced_client_ids(), client.first_client_id)) {
     return {};
   }
@@ -366,6 +374,10 @@ Status AccessControl::check_unused(const std::string& volume_name) const {
 Status AccessControl::apply_record(const proto::WriterRecord& record) {
   if (record.has_begin_typed_writers()) {
     begin_typed_writers();
+    return {};
+  }
+  if (record.has_begin_strict_fences()) {
+    claims_.set_strict_fences(true);
     return {};
   }
   if (Status status = sessions_.check_session(record.client_id()); !status) return status;
@@ -691,7 +703,15 @@ Status AccessControl::put_host(const proto::HostRecord& host) {
   if (has_same_names) return {};
   view_versions_.invalidate_volumes(host.name());
   assign_luns(host.name());
-  for (const Volume& volume : list_controlled_volumes()) transfer_nqn_fences(volume.id());
+  const bool has_new_name = absl::c_any_of(names, [&](const std::string& name) {
+    return !absl::c_linear_search(list_initiator_names(previous), name);
+  });
+  for (const Volume& volume : list_controlled_volumes()) {
+    transfer_nqn_fences(volume.id());
+    if (has_new_name && has_writable_mapping(*stored, volume.id())) {
+      claims_.apply_forgotten_nqn_fences(volume.id(), *stored);
+    }
+  }
   return {};
 }
 
@@ -712,13 +732,16 @@ void AccessControl::revoke_credential(const proto::HostRecord& previous, bool is
   }
 }
 
-bool AccessControl::may_resend_writes(VolumeId volume_id, const proto::HostRecord& host) const {
+bool AccessControl::has_writable_mapping(const proto::HostRecord& host, VolumeId volume_id) const {
   const MappingOptions* mapping = find_mapping(host.credential_id(), volume_id);
+  return mapping != nullptr && !mapping->is_read_only;
+}
+
+bool AccessControl::may_resend_writes(VolumeId volume_id, const proto::HostRecord& host) const {
   const auto is_of_host = [&host](const WriterIdentity& writer) {
     return writer.host_name == host.name() && (writer.is_stock() || writer.is_anonymous());
   };
-  return has_typed_writers() && can_be_stock_host(host) && mapping != nullptr &&
-         !mapping->is_read_only &&
+  return has_typed_writers() && can_be_stock_host(host) && has_writable_mapping(host, volume_id) &&
          (may_reconnect_(host.name()) ||
           absl::c_any_of(claims_.list_writers(volume_id), is_of_host));
 }
@@ -762,6 +785,9 @@ Status AccessControl::map_volume(const Volume& volume,
     if (Status status = check_sharing(volume, *host, options); !status) return status;
   }
   if (command.is_read_only()) unmap_volume(volume.id(), host_name);
+  if (!options.is_read_only && !has_writable_mapping(*host, volume.id())) {
+    claims_.apply_forgotten_nqn_fences(volume.id(), *host);
+  }
   add_mapping(volume.id(), host_name, options);
   assign_luns(host_name);
   transfer_nqn_fences(volume.id());

@@ -178,6 +178,7 @@ class AccessControl {
   // An initiator is known by its NQN or IQN, so its fences must outlast the record that had it.
   void fence_former_names(const proto::HostRecord& previous, std::span<const std::string> names);
   void transfer_nqn_fences(VolumeId volume_id);
+  [[nodiscard]] bool has_writable_mapping(const proto::HostRecord& host, VolumeId volume_id) const;
   void load_volume(VolumeId volume_id, const proto::VolumeAccess& access);
   void save_volume(VolumeId volume_id, proto::PoolMetadata& page) const;
   Status attach_volume(const proto::AccessCommand::AttachVolume& command, ClientId client_id,

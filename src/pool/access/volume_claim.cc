@@ -21,11 +21,6 @@ bool is_change_of_writer(const WriterIdentity& last, const WriterIdentity& next)
 
 }  // namespace
 
-void merge_expired_clients(const ClientIdSet& client_ids, ClientIdSet& destination) {
-  destination.insert(client_ids.begin(), client_ids.end());
-  while (destination.size() > kMaxExpiredClientCount) destination.erase(destination.begin());
-}
-
 void VolumeClaim::load(const proto::VolumeAccess& access) {
   *this = {
       .is_shared = access.is_shared(),
@@ -35,7 +30,8 @@ void VolumeClaim::load(const proto::VolumeAccess& access) {
       .writer_change_count = access.writer_change_count(),
       .fenced_nqn_digests = {access.fenced_nqn_digests().begin(),
                              access.fenced_nqn_digests().end()},
-      .fenced_client_ids = {access.fenced_client_ids().begin(), access.fenced_client_ids().end()}};
+      .fenced_client_ids = {access.fenced_client_ids().begin(), access.fenced_client_ids().end()},
+      .last_forgotten_client_id = access.last_forgotten_client_id()};
   for (const auto& scope : access.follower_scopes()) {
     follower_scopes.insert(decode_writer_identity(scope));
   }
@@ -86,6 +82,7 @@ void VolumeClaim::save(ClaimRules rules, bool includes_client_ids,
   access.set_writer_change_count(writer_change_count);
   access.mutable_fenced_nqn_digests()->Add(fenced_nqn_digests.begin(), fenced_nqn_digests.end());
   access.mutable_fenced_client_ids()->Add(fenced_client_ids.begin(), fenced_client_ids.end());
+  access.set_last_forgotten_client_id(last_forgotten_client_id);
   for (const WriterIdentity& scope : follower_scopes) {
     *access.add_follower_scopes() = encode_writer_identity(scope);
   }
@@ -203,7 +200,12 @@ Status VolumeClaim::check_fences(const Volume& volume, const WriterSession& writ
                       "attach again from a new process",
                       format_holder_name(writer.identity), volume.name(), step);
   }
-  if (!fenced_client_ids.contains(writer.first_client_id)) return {};
+  const auto has_session = [&writer](const auto& entry) {
+    return entry.second.client_ids.contains(writer.client_id);
+  };
+  const bool may_be_forgotten = may_be_forgotten_client(last_forgotten_client_id, writer) &&
+                                std::ranges::none_of(writers, has_session);
+  if (!may_be_forgotten && !fenced_client_ids.contains(writer.first_client_id)) return {};
   return make_error(ErrorCode::kReservationConflict,
                     "host '{}' was detached from volume '{}' after the session of this process had "
                     "expired; discard its cached data and attach again from a new process",
@@ -235,6 +237,17 @@ VolumeClaim::Writer& VolumeClaim::insert_writer(ClaimRules rules, const WriterId
   }
   is_held = true;
   return writer;
+}
+
+void VolumeClaim::count_shared_writer(const WriterIdentity& identity) {
+  const auto is_other_boot = [&identity](const auto& entry) {
+    return is_change_of_writer(entry.first, identity);
+  };
+  if (writers.empty() ? is_change_of_writer(last_writer, identity)
+                      : std::ranges::all_of(writers, is_other_boot)) {
+    ++writer_change_count;
+  }
+  last_writer = identity.get_boot_scope();
 }
 
 void VolumeClaim::lift_fences(const WriterIdentity& writer) {

@@ -18,11 +18,15 @@ inline constexpr size_t kMaxWriterCount = 4096;
 inline constexpr size_t kMaxUnmergedFenceCount = 32;
 // The newest lifted fences stay, so that a merge affects no recent client.
 inline constexpr size_t kSparedFenceCount = kMaxUnmergedFenceCount / 2;
-// Of one machine. Beyond it, the oldest refuses only the clients that its boot had.
+// Of one machine, below feature level 4. Beyond it, the oldest refuses only the clients that its
+// boot had.
 inline constexpr size_t kMaxBootFenceCount = 8;
 // Of one volume. Beyond it, the oldest is forgotten.
 inline constexpr size_t kMaxFencedNqnCount = 256;
-// Of one writer, and of the detached writers of one volume. Beyond it, the oldest is forgotten.
+// From feature level 4, stands for the forgotten NQNs. derive_writer_id() never returns it.
+inline constexpr uint64_t kForgottenNqnDigest = 0;
+// Of one writer, and of the detached writers of one volume. Beyond it, the oldest is forgotten,
+// and from feature level 4 covered by last_forgotten_client_id.
 inline constexpr size_t kMaxExpiredClientCount = 256;
 
 // The rules by which commands are decided. A replay applies those under which a record was written.
@@ -49,8 +53,12 @@ inline bool is_fenced_client(const proto::VolumeAccess::Fence& fence, const Writ
 
 using ClientIdSet = absl::btree_set<ClientId>;
 
-// Adds client_ids to destination, and enforces kMaxExpiredClientCount.
-void merge_expired_clients(const ClientIdSet& client_ids, ClientIdSet& destination);
+// True if the writer may be among the expired clients that a volume has forgotten.
+inline bool may_be_forgotten_client(ClientId last_forgotten_client_id,
+                                    const WriterSession& writer) {
+  return writer.client_id != writer.first_client_id &&
+         writer.first_client_id <= last_forgotten_client_id;
+}
 
 // The writers and fences of one volume. See WriterClaims.
 struct VolumeClaim {
@@ -71,6 +79,7 @@ struct VolumeClaim {
   std::vector<uint64_t> fenced_nqn_digests;  // See proto::VolumeAccess.
   ClientIdSet fenced_client_ids;             // See proto::VolumeAccess.
   std::set<WriterIdentity> follower_scopes;  // See proto::VolumeAccess.
+  ClientId last_forgotten_client_id = 0;     // See proto::VolumeAccess.
 
   void load(const proto::VolumeAccess& access);
   void save(ClaimRules rules, bool includes_client_ids, proto::VolumeAccess& access) const;
@@ -95,6 +104,9 @@ struct VolumeClaim {
   [[nodiscard]] Status check_writer_count(const Volume& volume, const WriterIdentity& writer) const;
 
   Writer& insert_writer(ClaimRules rules, const WriterIdentity& identity);
+  // For a writer that is about to join the shared volume. Raises writer_change_count unless its
+  // boot is attached already, or was the last to leave.
+  void count_shared_writer(const WriterIdentity& identity);
   // Lifts the fences whose scopes contain the writer.
   void lift_fences(const WriterIdentity& writer);
   [[nodiscard]] bool has_excess_fences(ClaimRules rules) const;

@@ -73,6 +73,18 @@ VolumeClaim& WriterClaims::get_mutable_claim(VolumeId volume_id) {
   return claims_[volume_id];
 }
 
+void WriterClaims::merge_expired_clients(const ClientIdSet& client_ids, ClientIdSet& destination,
+                                         VolumeClaim& claim) const {
+  destination.insert(client_ids.begin(), client_ids.end());
+  while (destination.size() > kMaxExpiredClientCount) {
+    if (has_strict_fences_) {
+      claim.last_forgotten_client_id =
+          std::max(claim.last_forgotten_client_id, *destination.begin());
+    }
+    destination.erase(destination.begin());
+  }
+}
+
 std::vector<WriterIdentity> WriterClaims::list_writers(VolumeId volume_id) const {
   std::vector<WriterIdentity> writers;
   for (const auto& [identity, writer] : get_claim(volume_id).writers) writers.push_back(identity);
@@ -117,6 +129,7 @@ std::vector<WriterIdentity> WriterClaims::list_other_boots(const Volume& volume,
   const VolumeClaim& claim = get_claim(volume.id());
   std::vector<WriterIdentity> boots;
   if (!claim.check_fences(volume, writer, /*lifts_fence=*/false) ||
+      (has_strict_fences_ && !claim.check_writer_count(volume, writer.identity)) ||
       (!claim.is_shared && claim.find_other_holder(get_rules(), writer) == nullptr)) {
     return boots;
   }
@@ -138,10 +151,11 @@ void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
   if (claim.is_shared && rules == ClaimRules::kFirstRelease) return;
   const WriterIdentity identity = claim.refine_identity(rules, writer);
   const bool was_held = claim.is_held;
+  if (has_strict_fences_ && claim.is_shared) claim.count_shared_writer(identity);
   ClientIdSet inherited_client_ids;
   std::erase_if(claim.writers, [&](const auto& holder) {
     if (!VolumeClaim::is_inherited_by(rules, holder, writer)) return false;
-    merge_expired_clients(holder.second.expired_client_ids, inherited_client_ids);
+    merge_expired_clients(holder.second.expired_client_ids, inherited_client_ids, claim);
     return true;
   });
   if (claim.writers.empty()) claim.is_held = false;
@@ -156,7 +170,7 @@ void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
   }
   VolumeClaim::Writer& entry = claim.insert_writer(rules, identity);
   entry.client_ids.insert(writer.client_id);
-  merge_expired_clients(inherited_client_ids, entry.expired_client_ids);
+  merge_expired_clients(inherited_client_ids, entry.expired_client_ids, claim);
   for (auto& [holder, state] : claim.writers)
     state.expired_client_ids.erase(writer.first_client_id);
   // The client's own forced attach can have detached its earlier writer.
@@ -276,9 +290,14 @@ void WriterClaims::remove_writer(VolumeId volume_id, const WriterIdentity& ident
   VolumeClaim& claim = get_mutable_claim(volume_id);
   const auto writer = claim.writers.extract(identity);
   if (writer.empty()) return;
-  merge_expired_clients(writer.mapped().expired_client_ids, claim.fenced_client_ids);
+  merge_expired_clients(writer.mapped().expired_client_ids, claim.fenced_client_ids, claim);
   for (const ClientId client_id : writer.mapped().client_ids)
     volumes_by_client_.erase({client_id, volume_id});
+  // Of the writers that have shared the volume, the one that stays longest is the last.
+  if (has_strict_fences_ && !claim.is_held) {
+    claim.last_writer =
+        (claim.writers.empty() ? writer.key() : claim.writers.begin()->first).get_boot_scope();
+  }
   if (claim.writers.empty()) claim.is_held = false;
 }
 
@@ -302,7 +321,10 @@ Status WriterClaims::lift_fences(const Volume& volume, std::string_view name) {
 void WriterClaims::fence_nqn(VolumeId volume_id, std::string_view nqn) {
   std::vector<uint64_t>& digests = get_mutable_claim(volume_id).fenced_nqn_digests;
   std::erase(digests, derive_writer_id(nqn));
-  if (digests.size() >= kMaxFencedNqnCount) digests.erase(digests.begin());
+  if (digests.size() >= kMaxFencedNqnCount) {
+    digests.erase(digests.begin());
+    if (has_strict_fences_) digests.front() = kForgottenNqnDigest;
+  }
   digests.push_back(derive_writer_id(nqn));
 }
 
@@ -312,6 +334,13 @@ void WriterClaims::transfer_nqn_fence(VolumeId volume_id, const proto::HostRecor
         std::erase(get_mutable_claim(volume_id).fenced_nqn_digests, derive_writer_id(name)) > 0) {
       fence_scope(volume_id, make_stock_scope(host.name()));
     }
+  }
+}
+
+void WriterClaims::apply_forgotten_nqn_fences(VolumeId volume_id, const proto::HostRecord& host) {
+  if (has_strict_fences_ && can_be_stock_host(host) &&
+      absl::c_linear_search(get_claim(volume_id).fenced_nqn_digests, kForgottenNqnDigest)) {
+    fence_scope(volume_id, make_stock_scope(host.name()));
   }
 }
 
@@ -328,10 +357,11 @@ void WriterClaims::remove_host(const std::string& host_name) {
 void WriterClaims::record_expiry(ClientId client_id) {
   if (!has_typed_writers_) return;
   for (const VolumeId volume_id : list_session_volumes(client_id)) {
-    for (auto& [identity, writer] : get_mutable_claim(volume_id).writers) {
+    VolumeClaim& claim = get_mutable_claim(volume_id);
+    for (auto& [identity, writer] : claim.writers) {
       if (!writer.client_ids.contains(client_id)) continue;
       merge_expired_clients({sessions_.get_owner(client_id).first_client_id},
-                            writer.expired_client_ids);
+                            writer.expired_client_ids, claim);
     }
   }
 }
@@ -392,7 +422,7 @@ void WriterClaims::fence_holder(VolumeId volume_id, const WriterIdentity& holder
                 exempt_id);
   } else if (holder.boot_id != 0 && successor->identity.boot_id != 0) {
     fence_scope(volume_id, holder.get_boot_scope(), exempt_id);
-    get_mutable_claim(volume_id).merge_boot_fences(holder);
+    if (!has_strict_fences_) get_mutable_claim(volume_id).merge_boot_fences(holder);
   } else {
     // No scope tells the holder's later clients from those of the successor.
     fence_clients(volume_id, holder, exempt_id);

@@ -29,6 +29,10 @@ class WriterClaims {
 
   [[nodiscard]] ClaimRules get_rules() const;
   void set_typed_writers(bool has_typed_writers) { has_typed_writers_ = has_typed_writers; }
+  // The rules of feature level 4: a full table forgets no fence, and writer_change_count also
+  // counts the writers of a shared volume.
+  [[nodiscard]] bool has_strict_fences() const { return has_strict_fences_; }
+  void set_strict_fences(bool has_strict_fences) { has_strict_fences_ = has_strict_fences; }
 
   void load_volume(VolumeId volume_id, const proto::VolumeAccess& access);
   void save_volume(VolumeId volume_id, bool includes_client_ids, proto::VolumeAccess& access) const;
@@ -78,6 +82,9 @@ class WriterClaims {
   void fence_nqn(VolumeId volume_id, std::string_view nqn);
   // If the host's NQN is fenced, fences the host's initiators instead.
   void transfer_nqn_fence(VolumeId volume_id, const proto::HostRecord& host);
+  // For a host that has gained an initiator name or a read-write mapping. Fences its initiators if
+  // the volume has forgotten a fenced NQN.
+  void apply_forgotten_nqn_fences(VolumeId volume_id, const proto::HostRecord& host);
   // Requires that no client of the host can open a session any longer.
   void remove_host(const std::string& host_name);
   // Call before remove_session(). The client may be paused, and does not learn of a later detach.
@@ -91,6 +98,9 @@ class WriterClaims {
 
  private:
   VolumeClaim& get_mutable_claim(VolumeId volume_id);
+  // Adds client_ids to destination, which belongs to claim, and enforces kMaxExpiredClientCount.
+  void merge_expired_clients(const ClientIdSet& client_ids, ClientIdSet& destination,
+                             VolumeClaim& claim) const;
   // Fences a writer that loses the claim to successor, or to nobody if that is null.
   void fence_holder(VolumeId volume_id, const WriterIdentity& holder,
                     const WriterSession* successor, bool includes_machine);
@@ -108,6 +118,7 @@ class WriterClaims {
   std::function<std::vector<WriterSession>()> list_open_sessions_;
   std::function<void(VolumeId)> on_change_;
   bool has_typed_writers_ = false;
+  bool has_strict_fences_ = false;
   absl::flat_hash_map<VolumeId, VolumeClaim> claims_;
   absl::btree_set<std::pair<ClientId, VolumeId>> volumes_by_client_;
 };

@@ -31,6 +31,8 @@ class HostSessions {
   // At a limit, expires a session of the same credential, or for the administrator any session.
   Status evict_session_if_full(CredentialId credential_id);
   [[nodiscard]] Status check_identity(const proto::OpenSession& request) const;
+  // Starts the writer rules of feature level 4, before the first session that opens at that level.
+  void begin_strict_fences();
   void expire_inactive_sessions();
   void expire_session(ClientId client_id);
 

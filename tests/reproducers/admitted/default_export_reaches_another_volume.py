@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A reconnecting process gets a refused handshake if its volume is not exported, and never reaches
 another volume.
 

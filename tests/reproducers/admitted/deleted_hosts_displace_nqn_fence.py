@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """No write of a fenced initiator applies again until an operator lifts the fence.
 
 Case: an NVMe host writes a volume, is fenced, and is deleted. Sixteen other hosts with 16 IQNs each

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A process whose session has expired is fenced when its writer detaches, and no write of it
 applies again.
 

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A replaced gateway's write never applies after its successor's.
 
 Case: a gateway is paused with an unanswered write until its session has expired. A successor on the

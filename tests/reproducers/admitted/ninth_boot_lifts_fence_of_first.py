@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Only `volume unfence`, `attach --force` or `volume claim` lifts a fence.
 
 Case: a machine's gateway dies, and a clone of the machine takes the volume, which fences the

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`attach` refuses to resume a device that is in use if it has lost its writer claim.
 
 db1 is a Linux guest with /dev/nbd0 open. Its gateway is killed while the kernel holds the write

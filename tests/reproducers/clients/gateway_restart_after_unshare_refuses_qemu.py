@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """QEMU with reconnect-delay survives a gateway restart, unless another writer has claimed the
 volume.
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A resent write is applied once, and each sector is linearizable. The documents except only
 NVMe/TCP and iSCSI, which need --allow-duplicate-writes for a shared volume.
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A reconnecting process gets EPERM for writes if another writer has claimed the volume.
 
 QEMU (reconnect-delay) on db1 holds the write OLD while its gateway is stopped. db2 takes the volume

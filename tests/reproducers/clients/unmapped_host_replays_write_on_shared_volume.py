@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`volume unmap` fences the running processes of a host, also on a shared volume. No write of
 theirs is applied again, even once the volume is mapped again.
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """QEMU with reconnect-delay survives a restart of the gateway.
 
 Another program fills the host's file system that holds the gateway's socket, such as /run. The

@@ -133,6 +133,18 @@ TEST(SessionTableTest, RemembersTheNewestIncarnationAfterItsSessionHasEnded) {
   metadata.Clear();
   table.save(metadata);
   EXPECT_EQ(metadata.ended_sessions_size(), InstanceHistory::kMaxInstanceCount);
+  loaded.load(metadata);
+  EXPECT_FALSE(history.check_request(make_open_request("database", 1, replaced)));
+  EXPECT_TRUE(history.check_request(make_open_request("database", 4)));
+}
+
+TEST(SessionTableTest, LongRunningClientReturnsAfterAnExpiryAlthoughTheHistoryIsFull) {
+  InstanceHistory history;
+  for (ClientId client_id = 2; client_id < 2 * InstanceHistory::kMaxInstanceCount; ++client_id) {
+    history.add_session(kAdministratorCredentialId, std::to_string(client_id), client_id, 1);
+  }
+  history.add_session(kAdministratorCredentialId, "database", /*client_id=*/1, 1);
+  EXPECT_TRUE(history.check_request(make_open_request("database", 1, 1)));
 }
 
 }  // namespace

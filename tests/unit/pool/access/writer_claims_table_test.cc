@@ -238,5 +238,61 @@ TEST_F(WriterClaimsTableTest, ExpiredClientOfAnInheritedClaimStaysFencedInACheck
   EXPECT_FALSE(can_write(paused));
 }
 
+class StrictFencesTest : public WriterClaimsTableTest {
+ protected:
+  StrictFencesTest() {
+    claims_.set_typed_writers(true);
+    claims_.set_strict_fences(true);
+  }
+
+  // Returns writer_change_count after a gateway of the machine has attached and detached.
+  uint64_t run_gateway(const std::string& machine_name) {
+    const WriterSession writer = open_writer(machine_name + ":/a.sock");
+    EXPECT_TRUE(attach_and_write(writer));
+    claims_.remove_session(writer.client_id, /*keeps_claims=*/false);
+    return save_access().writer_change_count();
+  }
+};
+
+TEST_F(StrictFencesTest, SharedVolumeCountsEveryOtherWriterButNoRestart) {
+  claims_.set_shared(volume_.id(), true);
+  const uint64_t first_count = run_gateway("one");
+  EXPECT_EQ(run_gateway("one"), first_count);
+  const WriterSession remaining = open_writer("one:/b.sock");
+  EXPECT_TRUE(attach_and_write(remaining));
+  EXPECT_EQ(run_gateway("two"), first_count + 1);
+  claims_.set_shared(volume_.id(), false);
+  claims_.remove_session(remaining.client_id, /*keeps_claims=*/false);
+  EXPECT_EQ(run_gateway("one"), first_count + 1);
+}
+
+TEST_F(StrictFencesTest, EveryReplacedBootStaysFenced) {
+  WriterIdentity boot{.host_name = "db1", .machine_name = "one", .machine_id = 2};
+  while (boot.boot_id < 3 * kMaxBootFenceCount) {
+    ++boot.boot_id;
+    const WriterSession writer = open_session(boot);
+    claims_.replace_boot(volume_, writer);
+    EXPECT_TRUE(attach_and_write(writer));
+  }
+  claims_.remove_session(sessions_.get_last_client_id(), /*keeps_claims=*/false);
+  save_access();
+  boot.boot_id = 1;
+  EXPECT_FALSE(attach_and_write(open_session(boot)));
+}
+
+TEST_F(StrictFencesTest, ForgottenExpiredClientIsRefused) {
+  for (size_t index = 0; index <= kMaxExpiredClientCount; ++index) {
+    const WriterSession writer = open_writer("one");
+    EXPECT_TRUE(attach_and_write(writer));
+    claims_.record_expiry(writer.client_id);
+    claims_.remove_session(writer.client_id, /*keeps_claims=*/true);
+  }
+  run_gateway("one");
+  WriterSession resumed = open_writer("one");
+  EXPECT_TRUE(can_write(resumed));
+  resumed.first_client_id = open_sessions_.front().client_id;
+  EXPECT_FALSE(can_write(resumed));
+}
+
 }  // namespace
 }  // namespace pairstore

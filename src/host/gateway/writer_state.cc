@@ -1,0 +1,44 @@
+#include "host/gateway/writer_state.h"
+
+#include <algorithm>
+
+#include "protocol/writer_name.h"
+
+namespace pairstore {
+namespace {
+
+// A gateway does not know its host's name. If several hosts are listed, one differs from any
+// choice.
+WriterIdentity add_host_name(WriterIdentity gateway, const proto::VolumeAccess& access) {
+  if (!access.writers().empty()) {
+    gateway.host_name = get_stored_identity(access.writers(0), access.writers(0).name()).host_name;
+  }
+  return gateway;
+}
+
+bool has_other_writer(const WriterIdentity& gateway, const proto::VolumeAccess& access) {
+  if (!access.writer_host_name().empty()) return false;  // One boot holds the claim.
+  const WriterIdentity own = add_host_name(gateway, access);
+  return access.has_writer_of_other_host() ||
+         std::ranges::any_of(access.writers(), [&own](const auto& writer) {
+           return compare_writers(get_stored_identity(writer, writer.name()), "", own, "") !=
+                  WriterMatch::kSameBoot;
+         });
+}
+
+}  // namespace
+
+WriterState make_writer_state(const WriterIdentity& gateway, const proto::VolumeAccess& access,
+                              uint64_t change_count) {
+  return {.change_count = change_count, .has_other_writer = has_other_writer(gateway, access)};
+}
+
+bool is_only_writer(const WriterIdentity& gateway, const proto::VolumeAccess& access) {
+  const WriterIdentity own = add_host_name(gateway, access);
+  return !has_other_writer(gateway, access) &&
+         std::ranges::any_of(access.writers(), [&own](const auto& writer) {
+           return get_stored_identity(writer, writer.name()) == own;
+         });
+}
+
+}  // namespace pairstore

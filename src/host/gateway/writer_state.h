@@ -1,0 +1,30 @@
+// Decides whether an interrupted client, a process or a kernel device, may resend its writes.
+#pragma once
+
+#include "protocol/writer_identity.h"
+
+namespace pairstore {
+
+// The writers of a volume, as one gateway sees them at one time.
+struct WriterState {
+  uint64_t change_count = 0;  // See proto::VolumeAccess.writer_change_count.
+  // Another boot is attached too, and can write without a change of change_count.
+  bool has_other_writer = false;
+
+  auto operator<=>(const WriterState&) const = default;
+};
+
+// access and change_count are from a proto::VolumeInfo.
+WriterState make_writer_state(const WriterIdentity& gateway, const proto::VolumeAccess& access,
+                              uint64_t change_count);
+
+// True if gateway is attached for writing, and no other boot is. The clients that are connected
+// to it have then missed nothing, so their records may take the present state.
+bool is_only_writer(const WriterIdentity& gateway, const proto::VolumeAccess& access);
+
+inline bool may_other_writer_have_written(const WriterState& earlier, const WriterState& current) {
+  return earlier.change_count != current.change_count || earlier.has_other_writer ||
+         current.has_other_writer;
+}
+
+}  // namespace pairstore
