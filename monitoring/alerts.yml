@@ -114,6 +114,13 @@ groups:
         annotations:
           summary: "Data disk {{ $labels.disk }} is out of service."
 
+      - alert: PairstoreDataDegraded
+        expr: max by (job, pair, pool) (pairstore_pool_degraded_bytes) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.pool }} may not survive the loss of a shelf."
+
       - alert: PairstoreDiskSlow
         expr: max by (job, pair, pool, disk) (pairstore_disk_slow) == 1
         for: 1m

@@ -324,6 +324,20 @@ tests:
             exp_annotations:
               summary: "p would lose data with one more disk."
 
+  - name: a repair does not end
+    interval: 1m
+    input_series:
+      - series: pairstore_pool_degraded_bytes{pool="p"}
+        values: 4096x20
+    alert_rule_test:
+      - {alertname: PairstoreDataDegraded, eval_time: 10m, exp_alerts: []}
+      - alertname: PairstoreDataDegraded
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {severity: warning, pool: p}
+            exp_annotations:
+              summary: "p may not survive the loss of a shelf."
+
   - name: data cannot be read until it is overwritten
     interval: 1m
     input_series:

@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "ha/coordinator.h"
+#include "protocol/disk_health.h"
 
 namespace pairstore {
 namespace {
@@ -104,7 +105,6 @@ proto::PoolStatus Coordinator::get_status() const {
     status.add_yielding_volume_names(name);
   }
   add_fences(list_fenced_writers(node_.replica.state), status);
-  status.set_degraded_bytes(usage.degraded_bytes);
   proto::PoolStatus::WrittenBytes& written_bytes = *status.mutable_written_bytes();
   written_bytes.set_journal_padding(replica_.get_ring().get_padding_bytes());
   written_bytes.set_host_data(usage.appended_bytes.host_data);
@@ -114,6 +114,9 @@ proto::PoolStatus Coordinator::get_status() const {
   if (const auto disks = get_disk_manager()) {
     *status.mutable_redundancy() = (*disks)->get_redundancy_status();
   }
+  status.set_degraded_bytes(add_pending_repairs(
+      *status.mutable_redundancy(), usage.degraded_bytes, usage.used_bytes,
+      std::bind_front(&Mailbox::is_shelf_complete, &ownership_->get_mailbox())));
   for (size_t index = 0; index < kShelfCount; ++index) {
     status.add_shelves(get_shelf_state(ownership_->get_mailbox().get_reservation(), index));
   }

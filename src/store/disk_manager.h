@@ -24,7 +24,7 @@ inline std::unexpected<Error> make_required_disk_error(std::string_view disk_nam
 }
 
 // What an operator can see of a pool's data disks and do to them. A change takes effect at once,
-// and is durable after the next checkpoint, which it requests.
+// and is durable after the next checkpoint, which it requests. See is_record_uncommitted.
 class DiskManager {
  public:
   virtual ~DiskManager() = default;

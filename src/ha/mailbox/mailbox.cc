@@ -182,6 +182,12 @@ Task<> Mailbox::wait_until_majority_answers() {
   }
 }
 
+bool Mailbox::is_shelf_complete(size_t shelf_index) const {
+  return reservation_.is_voting(shelf_index) && !is_repairing(shelf_index) &&
+         reservation_.get_log_disk_id(shelf_index) != 0 &&
+         writes_.acknowledged[shelf_index] >= std::max<uint64_t>(repair_versions_[shelf_index], 1);
+}
+
 void Mailbox::start_check(uint64_t check_id) {
   checks_.latest = check_id;
   send_broadcast(checks_);
@@ -299,6 +305,7 @@ void Mailbox::grant_votes_to_repaired_shelves() {
     const auto& repair = repairs_[index];
     if (!repair || !repair->record_version || writes_.confirmed < repair->record_version) continue;
     record_probe("mailbox.repair_finished");
+    repair_versions_[index] = repair->record_version.value_or(0);
     reservation_.grant_vote(index);
     handle_shelf_change(index);
   }

@@ -51,6 +51,9 @@ class Mailbox {
   [[nodiscard]] bool is_repairing(size_t shelf_index) const {
     return repairs_[shelf_index].has_value();
   }
+  // True if the shelf could be one of only two: it votes, has stored a record since its last
+  // repair, and has a working log disk.
+  [[nodiscard]] bool is_shelf_complete(size_t shelf_index) const;
   [[nodiscard]] ShelfReservation& get_reservation() { return reservation_; }
 
  private:
@@ -94,6 +97,7 @@ class Mailbox {
     std::optional<uint64_t> record_version;  // The first record with such a checkpoint.
   };
   std::array<std::optional<Repair>, kShelfCount> repairs_;
+  std::array<uint64_t, kShelfCount> repair_versions_{};  // Of each shelf's last finished repair.
   std::bitset<kShelfCount> is_session_check_pending_;
 
   Condition condition_;

@@ -109,9 +109,16 @@ Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfSt
     // A journal of release 0.1.0 has no UUID, and shows its origin only by the versions it knows.
     const bool is_journal_suspect = journal_pool_uuid.is_nil() && identity.is_confirmed &&
                                     members.all() && quorum.voters.none();
+    const std::string remedy =
+        members.all() && quorum.voters.any()
+            ? fmt::format(
+                  "; restore their files, or if one has lost only its mailbox disk, run "
+                  "`pairstore takeover {} --accept-data-loss`",
+                  quorum.record.current_owner())
+            : "";
     return make_error(
-        ErrorCode::kUnavailable, "no shelf majority: {}{}",
-        describe_missing_voters(pool, states, identity, quorum.voters),
+        ErrorCode::kUnavailable, "no shelf majority: {}{}{}",
+        describe_missing_voters(pool, states, identity, quorum.voters), remedy,
         is_journal_suspect ? "; or this controller's journal is from another installation" : "");
   }
   if (const Status status = check_compatibility(pool, quorum.record); !status) {

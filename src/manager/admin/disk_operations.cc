@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(5);
 constexpr Duration kAcceptanceTimeout = std::chrono::seconds(30);
+constexpr Duration kCommitTimeout = std::chrono::seconds(120);
 constexpr Duration kShelfReconnectTimeout = std::chrono::seconds(3);
 constexpr Duration kPollInterval = std::chrono::milliseconds(50);
 
@@ -34,19 +35,22 @@ Task<Status> send_to_owner(Runtime& runtime, PoolLocator pool, proto::AdminReque
   co_return reply ? Status() : forward_error(reply);
 }
 
-Task<Result<proto::DataDiskStatus>> fetch_disk_status(Runtime& runtime, DiskLocator disk) {
-  const PoolView view = co_await fetch_pool_view(runtime, disk.pool, kRequestTimeout);
+Result<proto::DataDiskStatus> find_disk_status(const PoolView& view, const DiskLocator& disk) {
   const Result<proto::RedundancyStatus> redundancy = get_redundancy_status(view);
-  if (!redundancy) co_return forward_error(redundancy);
+  if (!redundancy) return forward_error(redundancy);
   for (const proto::DataDiskStatus& status : redundancy->disks()) {
     if (status.shelf_index() == disk.address.shelf_index &&
         status.slot_index() == disk.address.slot_index) {
-      co_return status;
+      return status;
     }
   }
-  co_return make_error(ErrorCode::kNotFound,
-                       "disk {} is not installed; run `pairstore disk add {}`",
-                       get_data_disk_name(disk.pool, disk.address), disk.pool.get_pool().name);
+  return make_error(ErrorCode::kNotFound, "disk {} is not installed; run `pairstore disk add {}`",
+                    get_data_disk_name(disk.pool, disk.address), disk.pool.get_pool().name);
+}
+
+Task<Result<proto::DataDiskStatus>> fetch_disk_status(Runtime& runtime, DiskLocator disk) {
+  const PoolView view = co_await fetch_pool_view(runtime, disk.pool, kRequestTimeout);
+  co_return find_disk_status(view, disk);
 }
 
 // A shelf that loses or gains a disk briefly disconnects from the owner, which then lacks all its
@@ -92,7 +96,8 @@ Task<Status> accept_replacement(Runtime& runtime, DiskLocator disk, bool accepts
   return send_disk_change(runtime, disk.pool, request);
 }
 
-Task<Status> install_disk(Runtime& runtime, DiskLocator disk, bool accepts_data_loss) {
+// Returns the disk's new ID.
+Task<Result<uint64_t>> install_disk(Runtime& runtime, DiskLocator disk, bool accepts_data_loss) {
   const std::string name = get_data_disk_name(disk.pool, disk.address);
   const ShelfRequest request{
       .disk_index = static_cast<uint16_t>(kFirstDataDiskIndex + disk.address.slot_index),
@@ -110,10 +115,10 @@ Task<Status> install_disk(Runtime& runtime, DiskLocator disk, bool accepts_data_
   const TimePoint deadline = runtime.get_time() + kAcceptanceTimeout;
   while (runtime.get_time() < deadline) {
     const Result<proto::DataDiskStatus> status = co_await fetch_disk_status(runtime, disk);
-    if (status && status->disk_id() == info.disk_id()) co_return Status();
+    if (status && status->disk_id() == info.disk_id()) co_return info.disk_id();
     if (status && status->health() == proto::DISK_HEALTH_MISSING) {
       const Status accepted = co_await accept_replacement(runtime, disk, accepts_data_loss);
-      if (!accepted && !accepted.error().is_retryable()) co_return accepted;
+      if (!accepted && !accepted.error().is_retryable()) co_return forward_error(accepted);
     }
     co_await sleep_for(runtime, kPollInterval);
   }
@@ -121,6 +126,35 @@ Task<Status> install_disk(Runtime& runtime, DiskLocator disk, bool accepts_data_
                        "disk {} is installed, but its pool has not started to use it; see "
                        "`pairstore status`",
                        name);
+}
+
+// Sends a change of the disk, and waits until a checkpoint has stored it. A new owner forgets one
+// that is not stored, so it is sent again whenever is_changed rejects the owner's report. With
+// may_stay_uncommitted, it also returns while checkpoints wait for other repairs.
+Task<Status> commit_disk_change(Runtime& runtime, DiskLocator disk,
+                                std::function<bool(const proto::DataDiskStatus&)> is_changed,
+                                std::function<Task<Status>()> send_change,
+                                bool may_stay_uncommitted) {
+  const Status sent = co_await send_change();
+  if (!sent) co_return sent;
+  const TimePoint deadline = runtime.get_time() + kCommitTimeout;
+  while (runtime.get_time() < deadline) {
+    const PoolView view = co_await fetch_pool_view(runtime, disk.pool, kRequestTimeout);
+    const Result<proto::DataDiskStatus> status = find_disk_status(view, disk);
+    if (status && !is_changed(*status)) {
+      const Status repeated = co_await send_change();
+      if (!repeated && !repeated.error().is_retryable()) co_return repeated;
+    } else if (status &&
+               (!status->is_record_uncommitted() ||
+                (may_stay_uncommitted && !view.get_best_reply().checkpoint_obstacle().empty()))) {
+      co_return Status();
+    }
+    co_await sleep_for(runtime, kPollInterval);
+  }
+  co_return make_error(ErrorCode::kTimeout,
+                       "no checkpoint has stored the change of disk {}, so a takeover may undo it; "
+                       "see `pairstore status`, and repeat the command",
+                       get_data_disk_name(disk.pool, disk.address));
 }
 
 // Returns the configured slots of the shelf that hold no disk.
@@ -195,7 +229,14 @@ Task<Status> fail_disk(Runtime& runtime, DiskLocator disk) {
   proto::AdminRequest request;
   request.mutable_fail_disk()->set_shelf_index(disk.address.shelf_index);
   request.mutable_fail_disk()->set_slot_index(disk.address.slot_index);
-  return send_disk_change(runtime, disk.pool, request);
+  const std::function<Task<Status>()> send_change =
+      std::bind_front(send_disk_change, std::ref(runtime), disk.pool, request);
+  const std::function<bool(const proto::DataDiskStatus&)> is_failed =
+      [](const proto::DataDiskStatus& status) {
+        return status.health() == proto::DISK_HEALTH_FAILED;
+      };
+  co_return co_await commit_disk_change(runtime, disk, is_failed, send_change,
+                                        /*may_stay_uncommitted=*/false);
 }
 
 Task<Status> start_scrub(Runtime& runtime, PoolLocator pool) {
@@ -228,7 +269,15 @@ Task<Status> replace_disk(Runtime& runtime, DiskLocator disk, bool accepts_data_
     if (status) status = co_await check_disk_out_of_service(runtime, disk);
   }
   if (!status) co_return status;
-  co_return co_await install_disk(runtime, disk, accepts_data_loss);
+  const Result<uint64_t> disk_id = co_await install_disk(runtime, disk, accepts_data_loss);
+  if (!disk_id) co_return forward_error(disk_id);
+  const std::function<Task<Status>()> send_change =
+      std::bind_front(accept_replacement, std::ref(runtime), disk, accepts_data_loss);
+  const std::function<bool(const proto::DataDiskStatus&)> is_accepted =
+      [&disk_id](const proto::DataDiskStatus& current) { return current.disk_id() == *disk_id; };
+  // After a loss of several disks, the pool can write only once the others are replaced too.
+  co_return co_await commit_disk_change(runtime, disk, is_accepted, send_change,
+                                        /*may_stay_uncommitted=*/true);
 }
 
 Task<Result<size_t>> add_disks(Runtime& runtime, PoolLocator pool) {
@@ -240,8 +289,9 @@ Task<Result<size_t>> add_disks(Runtime& runtime, PoolLocator pool) {
   }
   // One at a time, because each installation briefly disconnects a shelf from the owner.
   for (const DiskLocator& disk : new_disks) {
-    const Status status = co_await install_disk(runtime, disk, /*accepts_data_loss=*/false);
-    if (!status) co_return forward_error(status);
+    const Result<uint64_t> disk_id =
+        co_await install_disk(runtime, disk, /*accepts_data_loss=*/false);
+    if (!disk_id) co_return forward_error(disk_id);
   }
   co_return new_disks.size();
 }

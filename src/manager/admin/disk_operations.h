@@ -16,6 +16,7 @@ Result<DiskLocator> find_data_disk(const ClusterConfig& config, std::string_view
 // Returns the owner's report, or an error that says why the pool is offline.
 Result<proto::RedundancyStatus> get_redundancy_status(const PoolView& view);
 
+// Returns once a checkpoint has stored the disk's state.
 Task<Status> fail_disk(Runtime& runtime, DiskLocator disk);
 Task<Status> start_scrub(Runtime& runtime, PoolLocator pool);
 Task<Result<proto::LossList>> fetch_losses(Runtime& runtime, PoolLocator pool);

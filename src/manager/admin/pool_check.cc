@@ -14,6 +14,7 @@ using Defects = std::vector<std::string>;
 
 // How many detection.shelf_timeout periods without a disk read end the check.
 constexpr int kIdleTimeoutPeriods = 3;
+constexpr const char* kCheckHolderName = "pairstore check";
 constexpr Duration kProgressInterval = std::chrono::seconds(2);
 
 class PoolChecker final : private DiskArray {
@@ -53,6 +54,11 @@ class PoolChecker final : private DiskArray {
   Task<Result<std::string>> reserve_disks() {
     const auto record = co_await mailbox_reader_.read_record();
     if (!record) co_return forward_error(record);
+    if (record->epoch() == 0) {
+      co_return make_error(
+          ErrorCode::kNotFound,
+          "the shelves hold no pool; mount their file systems, or restore their disk files");
+    }
     // get_next_epoch() needs every shelf's reply: an interrupted takeover may have reserved only
     // one.
     for (const auto& shelf : shelves_) {
@@ -61,7 +67,7 @@ class PoolChecker final : private DiskArray {
       std::ignore = co_await completion;
     }
     proto::Reservation request;
-    request.set_holder("pairstore check");
+    request.set_holder(kCheckHolderName);
     request.set_holder_incarnation(runtime_.generate_random());
     request.set_home_owner(record->home_owner());
     request.set_epoch(get_next_epoch(shelves_));
@@ -163,7 +169,7 @@ Task<Result<Defects>> check_pool(Runtime& runtime, PoolLocator pool,
     const auto state = co_await send_shelf_request(runtime, pool, shelf_index, inspection);
     if (state) continue;
     // This fails for a shelf on another machine, whose disks are then reported as missing.
-    if (auto server = start_shelf_server(runtime, pool, shelf_index)) {
+    if (auto server = start_read_only_shelf_server(runtime, pool, shelf_index, kCheckHolderName)) {
       local_shelves.push_back(std::move(*server));
     }
   }

@@ -4,6 +4,7 @@
 
 #include "manager/admin/admin_client.h"
 #include "manager/admin/host_path_report.h"
+#include "manager/admin/mailbox_restoration.h"
 #include "protocol/feature_level.h"
 #include "protocol/handover_rules.h"
 #include "protocol/host_paths.h"
@@ -78,6 +79,15 @@ class PoolMover {
     while (true) {
       const PoolView view = co_await fetch_pool_view(runtime_, pool, kDefaultStatusTimeout);
       if (!view.get_offline_reason().empty()) offline_pool_names_.insert(name);
+      if (options_.accept_data_loss && !view.get_offline_reason().empty()) {
+        const Result<std::string> report = co_await restore_mailbox_majority(
+            runtime_, pool, view.get_controller_name(1 - destination_index_));
+        if (!report) co_return forward_error(report);
+        if (!report->empty()) {
+          options_.report_progress(fmt::format("{}: {}", name, *report));
+          continue;
+        }
+      }
       if (is_destination_running(view)) last_contact_time = runtime_.get_time();
       if (is_move_finished(view, !loss_report.empty())) {
         if (!view.get_offline_reason().empty() && !is_recovery() &&

@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "config/topology.h"
+#include "shelf/server/read_only_disk_file.h"
 #include "shelf/shelf_identity.h"
 
 namespace pairstore {
@@ -55,14 +56,16 @@ DiskSet::DiskSet(Runtime& runtime, std::shared_ptr<CompletionHistory> history)
       log_tracker_(runtime),
       record_slots_(kMailboxMagic, kMailboxSlotSize) {}
 
-Status DiskSet::open_disks(const PoolLocator& pool, size_t shelf_index) {
+Status DiskSet::open_disks(const PoolLocator& pool, size_t shelf_index, bool is_read_only) {
   pool_ = pool;
   shelf_index_ = shelf_index;
   const size_t disk_count = kFirstDataDiskIndex + pool.get_pool().data_disks_per_shelf;
   bool is_any_file_open = false;
   for (uint32_t disk_index = 0; disk_index < disk_count; ++disk_index) {
     ShelfDiskConfig config = make_disk_config(pool, shelf_index, disk_index);
-    auto file = runtime_.open_disk_file(config.path, kDiskLabelSize + config.size_bytes);
+    auto file = is_read_only
+                    ? open_read_only_disk_file(runtime_, config.path)
+                    : runtime_.open_disk_file(config.path, kDiskLabelSize + config.size_bytes);
     if (!file && file.error().is_retryable()) return forward_error(file);
     is_any_file_open = is_any_file_open || file.has_value();
     disks_.push_back(make_disk(std::move(config), std::move(file)));
@@ -400,6 +403,8 @@ Result<ShelfDisk*> DiskSet::find_disk(size_t disk_index) {
     return make_error(ErrorCode::kInvalidArgument, "disk_index {} is not in the range {} to {}",
                       disk_index, kLogDiskIndex, disks_.size() - 1);
   }
+  // The owner waits for a stalled disk, but gives up a cell that keeps failing with kIoError.
+  if (auto status = disks_[disk_index]->check_progress(); !status) return forward_error(status);
   if (auto status = disks_[disk_index]->get_status(); !status) {
     return make_error(ErrorCode::kIoError, "{}", status.error().message);
   }

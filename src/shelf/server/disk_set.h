@@ -18,7 +18,8 @@ class DiskSet {
   DiskSet(Runtime& runtime, std::shared_ptr<CompletionHistory> history);
 
   // Fails if another process holds a disk file, or if no disk file can be opened.
-  Status open_disks(const PoolLocator& pool, size_t shelf_index);
+  // With is_read_only, no file is created or changed, and labels are written to memory.
+  Status open_disks(const PoolLocator& pool, size_t shelf_index, bool is_read_only);
 
   // Loads what is not loaded yet and undoes a failed write to the mailbox disk. On success the
   // reservation and the record in memory are the durable ones, which get_state(), reserve_disks()

@@ -56,9 +56,12 @@ class PoolShelfServer final : public ShelfServer,
                         [this] { connections_.report_progress(disks_.check_progress()); }),
         control_condition_(runtime) {}
 
-  Status start_serving(const PoolLocator& pool, size_t shelf_index) {
-    if (auto status = disks_.open_disks(pool, shelf_index); !status) return status;
-    spare_space_.emplace(runtime_, pool, shelf_index).allocate_if_needed();
+  Status start_serving(const PoolLocator& pool, size_t shelf_index,
+                       std::optional<std::string> reader_name) {
+    reader_name_ = std::move(reader_name);
+    if (auto status = disks_.open_disks(pool, shelf_index, reader_name_.has_value()); !status)
+      return status;
+    if (!reader_name_) spare_space_.emplace(runtime_, pool, shelf_index).allocate_if_needed();
     auto listener =
         listen_for_connections(runtime_, runtime_, endpoint_,
                                std::bind_front(&ShelfConnections::add_connection, &connections_));
@@ -66,7 +69,7 @@ class PoolShelfServer final : public ShelfServer,
     listener_ = std::move(*listener);
     disk_retry_timer_.emplace(runtime_, pool.get_settings().detection.shelf_timeout, [this] {
       disks_.start_verification();
-      spare_space_->allocate_if_needed();
+      if (spare_space_) spare_space_->allocate_if_needed();
       is_disk_retry_due_ = true;
       control_condition_.notify_all();
     });
@@ -157,7 +160,7 @@ class PoolShelfServer final : public ShelfServer,
 
   Status release_spare_space(const ShelfRequest& request) {
     Status status = disks_.check_session(request);
-    if (status && spare_space_->release_if_full()) {
+    if (status && spare_space_ && spare_space_->release_if_full()) {
       logger_.log_warning("the file system is full; removed the spare file to complete a deletion");
     }
     return status;
@@ -225,6 +228,7 @@ class PoolShelfServer final : public ShelfServer,
     if (!status) co_return forward_error(status);
     if (request.opcode == ShelfOpcode::kInspect) co_return disks_.get_state();
     if (request.opcode == ShelfOpcode::kReserve) co_return co_await reserve_disks(payload);
+    if (reader_name_) co_return make_read_only_error();
     if (request.opcode == ShelfOpcode::kGrowDisks) {
       co_return co_await disks_.grow_disks(request.offset);
     }
@@ -258,6 +262,7 @@ class PoolShelfServer final : public ShelfServer,
       co_return make_error(ErrorCode::kInvalidArgument, "payload of {} bytes is not a reservation",
                            payload.size());
     }
+    if (reader_name_ && reader_name_ != reservation->holder()) co_return make_read_only_error();
     auto state = co_await disks_.reserve_disks(*reservation);
     if (state) {
       report_granted_reservation(reservation->epoch());
@@ -266,6 +271,11 @@ class PoolShelfServer final : public ShelfServer,
       throttle_.release_all_writes();  // They have an old token, and must not delay the new holder.
     }
     co_return state;
+  }
+
+  [[nodiscard]] std::unexpected<Error> make_read_only_error() const {
+    return make_error(ErrorCode::kUnavailable, "{} is stopped, and `{}` is reading its files",
+                      endpoint_.node_name, reader_name_.value_or(""));
   }
 
   void send_reply(const ReceivedShelfRequest& request, const Result<ByteSpan>& result) override {
@@ -287,6 +297,7 @@ class PoolShelfServer final : public ShelfServer,
   Logger logger_;
   ShelfStatistics statistics_;
   DiskSet disks_;
+  std::optional<std::string> reader_name_;  // Set if the server is read-only.
   std::optional<SpareSpace> spare_space_;
   ShelfConnections connections_;
   DeviceQueue device_queue_;
@@ -300,16 +311,32 @@ class PoolShelfServer final : public ShelfServer,
   std::unique_ptr<Listener> listener_;
 };
 
+Result<std::unique_ptr<ShelfServer>> start_server(Runtime& runtime, const PoolLocator& pool,
+                                                  size_t shelf_index,
+                                                  std::shared_ptr<CompletionHistory> history,
+                                                  std::optional<std::string> reader_name) {
+  auto server = std::make_unique<PoolShelfServer>(runtime, get_shelf_endpoint(pool, shelf_index),
+                                                  pool.get_settings().detection.shelf_timeout / 4,
+                                                  std::move(history));
+  if (auto status = server->start_serving(pool, shelf_index, std::move(reader_name)); !status)
+    return forward_error(status);
+  return server;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ShelfServer>> start_shelf_server(
     Runtime& runtime, const PoolLocator& pool, size_t shelf_index,
     std::shared_ptr<CompletionHistory> history) {
-  auto server = std::make_unique<PoolShelfServer>(runtime, get_shelf_endpoint(pool, shelf_index),
-                                                  pool.get_settings().detection.shelf_timeout / 4,
-                                                  std::move(history));
-  if (auto status = server->start_serving(pool, shelf_index); !status) return forward_error(status);
-  return server;
+  return start_server(runtime, pool, shelf_index, std::move(history), std::nullopt);
+}
+
+Result<std::unique_ptr<ShelfServer>> start_read_only_shelf_server(Runtime& runtime,
+                                                                  const PoolLocator& pool,
+                                                                  size_t shelf_index,
+                                                                  std::string reader_name) {
+  return start_server(runtime, pool, shelf_index, std::make_shared<CompletionHistory>(),
+                      std::move(reader_name));
 }
 
 }  // namespace pairstore

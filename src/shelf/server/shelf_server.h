@@ -39,4 +39,11 @@ Result<std::unique_ptr<ShelfServer>> start_shelf_server(
     Runtime& runtime, const PoolLocator& pool, size_t shelf_index,
     std::shared_ptr<CompletionHistory> history = std::make_shared<CompletionHistory>());
 
+// Like start_shelf_server(), but creates and changes no file. Only reader_name can reserve it, and
+// must not write.
+Result<std::unique_ptr<ShelfServer>> start_read_only_shelf_server(Runtime& runtime,
+                                                                  const PoolLocator& pool,
+                                                                  size_t shelf_index,
+                                                                  std::string reader_name);
+
 }  // namespace pairstore

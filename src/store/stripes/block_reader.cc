@@ -108,17 +108,15 @@ bool BlockReader::Run::fill_from_column(ByteSpan data) {
 }
 
 bool BlockReader::Run::fill_from_rows(RowBuffer& rows) {
-  if (rows.get_loaded_columns()[column]) {
-    fill_from_column(rows.get_cells(column, first_row, cells.size()));
-  }
   for (uint32_t row = first_row; row < get_end_row(); ++row) {
     Cell& cell = cells[row - first_row];
     if (cell.is_filled) continue;
     const auto verify_cell = [&](ByteSpan candidate) { return is_correct(row, candidate); };
-    if (!rows.reconstruct_cell(column, row, verify_cell)) return false;
+    const RowBuffer::CellState state = rows.recover_cell(column, row, verify_cell);
+    if (state == RowBuffer::CellState::kLost) return false;
     std::memcpy(cell.destination, rows.get_cells(column, row).data(), kBlockSize);
     cell.is_filled = true;
-    ++reconstructed_cell_count;
+    if (state == RowBuffer::CellState::kCorrected) ++reconstructed_cell_count;
   }
   return true;
 }
@@ -209,7 +207,8 @@ void BlockReader::handle_direct_read(uint64_t run_id, const Result<ByteSpan>& re
     finish_run(run_id, {});
     return;
   }
-  run.is_damaged = result || result.error().code == ErrorCode::kIoError;
+  run.has_io_error = !result && result.error().code == ErrorCode::kIoError;
+  run.is_damaged = result || run.has_io_error;
   if (run.is_damaged) ++damaged_run_count_;
   if (run.is_damaged && recovery_ == Recovery::kFailFast) {
     finish_run(run_id, make_error(ErrorCode::kCorruption, "column {} of segment {} needs a repair",
@@ -246,7 +245,7 @@ Task<> BlockReader::reconstruct_run(uint64_t run_id, Run& run) {
                           segment.id);
       break;
     }
-    // Checksums make it safe to also try failed disks and columns that are not known to be valid.
+    // Failed disks and columns that are not known to be valid are the last resort.
     const ColumnSet available_columns = segment.select_columns(
         [&](size_t column) { return segment.disks[column]->state.is_available; });
     const ColumnSet untried_columns =
@@ -295,11 +294,15 @@ void BlockReader::repair_run(const Run& run, RowBuffer& rows) {
     std::memcpy(&data[index * kBlockSize], run.cells[index].destination, kBlockSize);
   }
   ++pending_repair_count_;
-  disk.queue.write(run.segment->get_disk_offset(run.column, run.first_row),
-                   std::array{ByteSpan(data)}, Durability::kDurable, WriteSource::kBackground,
-                   [this, &disk, count = run.reconstructed_cell_count](const Status& status) {
+  const uint64_t offset = run.segment->get_disk_offset(run.column, run.first_row);
+  const size_t verified_size = run.has_io_error ? data.size() : 0;
+  disk.queue.write(offset, std::array{ByteSpan(data)}, Durability::kDurable,
+                   WriteSource::kBackground,
+                   [this, &disk, offset, verified_size,
+                    count = run.reconstructed_cell_count](const Status& status) {
                      --pending_repair_count_;
                      if (status) disk.repaired_block_count += count;
+                     if (verified_size > 0) disk.queue.verify_readable(offset, verified_size);
                    });
 }
 

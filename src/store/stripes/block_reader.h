@@ -42,6 +42,7 @@ class BlockReader {
     uint32_t first_row = 0;
     absl::InlinedVector<Cell, 4> cells;
     bool is_damaged = false;  // The disk returned wrong data or a media error.
+    bool has_io_error = false;
     uint32_t reconstructed_cell_count = 0;
     std::optional<Task<>> reconstruction;
 

@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxOutstandingReadBytes = 2 * kMiB;
 constexpr Duration kMaxReadSampleInterval = std::chrono::milliseconds(250);
+constexpr Duration kVerificationInterval = std::chrono::milliseconds(500);
+constexpr size_t kMaxPendingVerificationCount = 64;
 
 }  // namespace
 
@@ -15,7 +17,8 @@ DiskQueue::DiskQueue(Clock& clock, DiskArray& disks, DiskAddress address, Callba
       disks_(disks),
       address_(address),
       callbacks_(std::move(callbacks)),
-      tick_timer_(clock.create_timer([this] { handle_tick(); })) {}
+      tick_timer_(clock.create_timer([this] { handle_tick(); })),
+      verification_timer_(clock.create_timer([this] { retry_unreadable_range(); })) {}
 
 void DiskQueue::read(uint64_t offset, size_t length, Callback<Result<ByteSpan>> on_complete) {
   queued_reads_.push_back({offset, length, std::move(on_complete)});
@@ -33,7 +36,7 @@ void DiskQueue::start_read(QueuedRead read) {
   outstanding_read_bytes_ += read.length;
   ++read_counts_by_start_time_[busy_time_];
   disks_.read(address_, read.offset, read.length,
-              [this, start = record_start(), length = read.length,
+              [this, start = record_start(), offset = read.offset, length = read.length,
                on_complete = std::move(read.on_complete)](Result<ByteSpan> result) mutable {
                 const Duration latency = record_completion(start, result.has_value());
                 if (result) read_latency_.add_sample(latency);
@@ -44,8 +47,45 @@ void DiskQueue::start_read(QueuedRead read) {
                 const auto entry = read_counts_by_start_time_.find(start.busy_time);
                 if (--entry->second == 0) read_counts_by_start_time_.erase(entry);
                 start_queued_reads();
+                if (!result && result.error().code == ErrorCode::kIoError)
+                  handle_read_error(offset);
                 on_complete(std::move(result));
               });
+}
+
+// A block in the other half of the disk tells a bad sector from a disk that fails every read.
+void DiskQueue::handle_read_error(uint64_t offset) {
+  const uint64_t disk_size = align_down(disks_.get_disk_state(address_).size_bytes, kBlockSize);
+  if (pending_verification_count_ > 0 || disk_size == 0) return;
+  verify_readable(align_down(offset + (disk_size / 2), kBlockSize) % disk_size, kBlockSize);
+}
+
+void DiskQueue::verify_readable(uint64_t offset, size_t length) {
+  if (!callbacks_.on_readability_change || is_unreadable() ||
+      pending_verification_count_ == kMaxPendingVerificationCount) {
+    return;
+  }
+  ++pending_verification_count_;
+  read(offset, length, [this, offset, length](const Result<ByteSpan>& result) {
+    --pending_verification_count_;
+    if (result || result.error().code != ErrorCode::kIoError || is_unreadable()) return;
+    unreadable_range_ = Range{offset, length};
+    verification_timer_->start(kVerificationInterval);
+    callbacks_.on_readability_change();
+  });
+}
+
+void DiskQueue::retry_unreadable_range() {
+  if (!unreadable_range_) return;
+  read(unreadable_range_->offset, unreadable_range_->length,
+       [this](const Result<ByteSpan>& result) {
+         if (!result) {
+           verification_timer_->start(kVerificationInterval);
+           return;
+         }
+         unreadable_range_.reset();
+         callbacks_.on_readability_change();
+       });
 }
 
 void DiskQueue::write(uint64_t offset, std::span<const ByteSpan> parts, Durability durability,

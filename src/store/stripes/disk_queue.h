@@ -38,6 +38,8 @@ class DiskQueue {
     Callback<Duration> on_answer;
     // Runs after each successful sync, before that sync's callback.
     Callback<> on_sync;
+    // is_unreadable() has changed. Without this callback, it stays false.
+    Callback<> on_readability_change;
   };
 
   DiskQueue(Clock& clock, DiskArray& disks, DiskAddress address, Callbacks callbacks = {});
@@ -53,7 +55,12 @@ class DiskQueue {
   // Reads kMeasuredReadSize bytes ahead of the queued reads. The result is nullopt if that fails.
   void measure_read_time(Callback<std::optional<Duration>> on_complete,
                          size_t read_size = kMeasuredReadSize);
+  // Reads the range, periodically while that fails. Has no effect on an unreadable disk.
+  void verify_readable(uint64_t offset, size_t length);
 
+  // True while a read of verify_readable() fails: that of a repaired range, or that of an unrelated
+  // block after any read error.
+  [[nodiscard]] bool is_unreadable() const { return unreadable_range_.has_value(); }
   [[nodiscard]] const LatencyEstimator& get_read_latency() const { return read_latency_; }
   // Returns the age of the oldest outstanding read, or zero.
   [[nodiscard]] Duration get_read_age() const;
@@ -103,6 +110,13 @@ class DiskQueue {
     Duration busy_time;
   };
 
+  struct Range {
+    uint64_t offset;
+    size_t length;
+  };
+
+  void handle_read_error(uint64_t offset);
+  void retry_unreadable_range();
   void start_read(QueuedRead read);
   void start_queued_reads();
   void start_write(uint64_t offset, std::span<const ByteSpan> parts, Durability durability,
@@ -122,6 +136,9 @@ class DiskQueue {
   DiskAddress address_;
   Callbacks callbacks_;
   std::unique_ptr<Timer> tick_timer_;
+  std::unique_ptr<Timer> verification_timer_;
+  std::optional<Range> unreadable_range_;
+  size_t pending_verification_count_ = 0;
   Duration busy_time_{};  // The sum of all ticks with outstanding operations.
   Duration inactivity_{};
   LatencyEstimator read_latency_{kMinReadTimeout};

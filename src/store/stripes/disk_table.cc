@@ -51,7 +51,8 @@ void DiskTable::add_slot() {
         .on_tick = [this, disk_index] { handle_tick(disk_index); },
         .on_answer = [this, disk_index](
                          Duration inactivity) { callbacks_.on_answer(disk_index, inactivity); },
-        .on_sync = [this, disk_index] { record_sync(disk_index); }};
+        .on_sync = [this, disk_index] { record_sync(disk_index); },
+        .on_readability_change = [this, disk_index] { handle_readability_change(disk_index); }};
     disks_.emplace_back(new Disk{.queue = {environment_.runtime, environment_.disks,
                                            get_disk_address(disk_index), std::move(callbacks)}});
   }
@@ -90,7 +91,10 @@ void DiskTable::refresh_state(size_t disk_index) {
     // A new slot has no original. A read-only store cannot harm one, and must not wait for it.
     if (disk.record.disk_id == 0 || environment_.is_read_only) invalidate_disk(disk_index);
   } else if (disk.state.has_lost_writes && (has_changed || !previous.has_lost_writes)) {
-    invalidate_disk(disk_index);
+    // The label proves that the disk has every synced write, whatever else its shelf has lost.
+    const bool is_current =
+        disk.record.write_generation != 0 && disk.record.is_original(disk.state);
+    if (!is_current) invalidate_disk(disk_index);
   }
 }
 
@@ -170,6 +174,16 @@ bool DiskTable::has_write_quorum(const DiskMask& disks) const {
 bool DiskTable::can_leave_out(const DiskMask& disks) const {
   return count_columns(get_preferred_disks()) >=
          count_columns(disks) + (kShelfMajority * geometry_.columns_per_shelf);
+}
+
+void DiskTable::handle_readability_change(size_t disk_index) {
+  if (disks_[disk_index]->queue.is_unreadable()) {
+    environment_.logger.log_error("reads of disk {} keep failing; check or replace it",
+                                  get_disk_name(disk_index));
+  } else {
+    environment_.logger.log_info("disk {} is readable again", get_disk_name(disk_index));
+  }
+  callbacks_.on_suspension_change();
 }
 
 void DiskTable::handle_tick(size_t disk_index) {

@@ -55,6 +55,7 @@ struct Disk {
   bool is_rolled_back = false;  // It lacks synced writes.
   bool is_too_small = false;    // For the pool's geometry.
   uint64_t repaired_block_count = 0;
+  uint64_t rebuilt_bytes = 0;  // By this owner.
 
   [[nodiscard]] bool is_in_service() const { return state.is_available && record.is_failed == 0; }
   [[nodiscard]] bool is_original_missing() const { return is_replaced || is_rolled_back; }
@@ -64,6 +65,7 @@ struct Disk {
   [[nodiscard]] bool is_usable() const {
     return is_in_service() && speed != DiskSpeed::kStalled && !is_suspended && !needs_rebuild();
   }
+  [[nodiscard]] bool provides_redundancy() const { return is_usable() && !queue.is_unreadable(); }
   [[nodiscard]] bool is_slow() const { return is_usable() && speed == DiskSpeed::kSlow; }
   [[nodiscard]] bool is_preferred() const { return is_usable() && speed == DiskSpeed::kNormal; }
 };
@@ -78,7 +80,7 @@ using DiskList = std::vector<std::unique_ptr<Disk>>;  // By disk index.
 class DiskTable {
  public:
   struct Callbacks {
-    // Runs from the event loop after is_suspended has changed.
+    // Runs from the event loop after is_suspended or DiskQueue::is_unreadable() has changed.
     Callback<> on_suspension_change;
     // See DiskQueue::Callbacks.
     Callback<size_t /*disk_index*/> on_tick;
@@ -125,6 +127,7 @@ class DiskTable {
   void refresh_state(size_t disk_index);
   void check_label(size_t disk_index);
   void record_sync(size_t disk_index);
+  void handle_readability_change(size_t disk_index);
   void handle_tick(size_t disk_index);
   void suspend_disk(size_t disk_index);
   void end_suspensions();

@@ -8,7 +8,8 @@ namespace pairstore::stripes {
 namespace {
 
 constexpr Duration kRebuildRetryDelay = std::chrono::milliseconds(100);
-// Rows that read errors make undecodable are retried this long before they count as lost.
+constexpr Duration kMaxRebuildRetryDelay = std::chrono::seconds(2);
+// Rows that read errors make undecodable are retried this long before they are reported as lost.
 constexpr Duration kReadErrorTimeout = std::chrono::seconds(60);
 // Each step takes three round trips, so a single segment at a time would leave a network idle.
 constexpr size_t kConcurrentSegmentCount = 4;
@@ -40,7 +41,8 @@ Task<> Rebuilder::run_rebuilds() {
     environment_.logger.log_info("rebuilding the redundancy of {} bytes", get_remaining_bytes());
     const TimePoint start_time = environment_.runtime.get_time();
     Pacer pacer(environment_, environment_.pool.get_settings().rebuild.bytes_per_second);
-    while (true) {
+    for (Duration retry_delay = kRebuildRetryDelay;;) {
+      const uint64_t previous_bytes = completed_bytes_;
       SegmentId next_id = 0;
       std::array<Task<>, kConcurrentSegmentCount> tasks;
       for (Task<>& task : tasks) {
@@ -50,13 +52,16 @@ Task<> Rebuilder::run_rebuilds() {
       }
       for (const Task<>& task : tasks) co_await task;
       if (get_remaining_bytes() == 0) break;
-      co_await work_added_.wait(kRebuildRetryDelay);
+      retry_delay = completed_bytes_ != previous_bytes
+                        ? kRebuildRetryDelay
+                        : std::min(2 * retry_delay, kMaxRebuildRetryDelay);
+      co_await work_added_.wait(retry_delay);
     }
     record_probe("stripes.rebuild_finished");
     environment_.logger.log_info("rebuilt the redundancy of {} bytes in {:.1f} s", completed_bytes_,
                                  to_seconds(environment_.runtime.get_time() - start_time));
     completed_bytes_ = 0;
-    read_error_deadline_.reset();
+    read_error_deadlines_.clear();
     environment_.request_checkpoint();
   }
 }
@@ -68,10 +73,32 @@ Task<> Rebuilder::rebuild_segments(SegmentId& next_id, Pacer& pacer) {
   }
 }
 
-bool Rebuilder::try_wait_for_read_errors() {
+void Rebuilder::report_lost_rows(const Segment& segment, uint32_t first_row,
+                                 const StripeScan& scan) {
+  if (scan.get_lost_row_count() == 0 || segment.is_deleted) return;
+  environment_.logger.log_error("{} rows from row {} of segment {} cannot be rebuilt",
+                                scan.get_lost_row_count(), first_row, segment.id);
+  environment_.on_lost_rows(segment.get_row_address(first_row),
+                            segment.get_row_address(scan.get_end_row()));
+}
+
+Task<> Rebuilder::handle_read_errors(SegmentPointer segment, uint32_t first_row, Pacer& pacer) {
   const TimePoint now = environment_.runtime.get_time();
-  if (!read_error_deadline_) read_error_deadline_ = now + kReadErrorTimeout;
-  return now < *read_error_deadline_;
+  TimePoint& deadline =
+      read_error_deadlines_.try_emplace(segment->id, now + kReadErrorTimeout).first->second;
+  if (now < deadline) co_return;
+  deadline = TimePoint::max();
+  for (uint32_t row = first_row; row < segment->row_count && !segment->is_deleted;) {
+    StripeScan scan(environment_.runtime, segment, row);
+    co_await scan.verify_rows(StripeScan::Sources::kFastOrInvalid);
+    if (scan.is_conclusive()) {
+      scan.encode_lost_rows();
+      report_lost_rows(*segment, row, scan);
+    }
+    std::ignore = co_await scan.repair_columns();
+    co_await pacer.charge_bytes(segment->get_data_bytes(scan.get_end_row() - row));
+    row = scan.get_end_row();
+  }
 }
 
 Task<> Rebuilder::rebuild_segment(SegmentPointer segment, Pacer& pacer) {
@@ -80,27 +107,31 @@ Task<> Rebuilder::rebuild_segment(SegmentPointer segment, Pacer& pacer) {
     StripeScan scan(environment_.runtime, segment, first_row);
     co_await scan.verify_rows(StripeScan::Sources::kFastOrInvalid);
     record_probe("stripes.rebuild_rows_decoded");
-    if (scan.get_lost_row_count() > 0 && scan.has_read_error() && try_wait_for_read_errors())
+    const uint64_t size_bytes = segment->get_data_bytes(scan.get_end_row() - first_row);
+    if (scan.is_conclusive() && !scan.encode_lost_rows()) {
+      co_await handle_read_errors(segment, first_row, pacer);
+      co_await pacer.charge_bytes(size_bytes);
       co_return;
+    }
     ColumnSet repaired_columns;
-    if (scan.is_conclusive()) repaired_columns = co_await scan.repair_columns();
+    if (scan.is_conclusive()) {
+      read_error_deadlines_.erase(segment->id);
+      repaired_columns = co_await scan.repair_columns();
+    }
     for (size_t column = 0; column < segment->column_count; ++column) {
       uint32_t& valid_row_count = segment->columns[column].valid_row_count;
-      if (!repaired_columns[column] || valid_row_count < first_row) continue;
-      valid_row_count = std::max(valid_row_count, scan.get_end_row());
+      if (!repaired_columns[column] || valid_row_count < first_row ||
+          valid_row_count >= scan.get_end_row())
+        continue;
+      segment->disks[column]->rebuilt_bytes += (scan.get_end_row() - valid_row_count) * kBlockSize;
+      valid_row_count = scan.get_end_row();
     }
     table_.handle_row_count_change();
 
-    const uint64_t size_bytes = segment->get_data_bytes(scan.get_end_row() - first_row);
     const bool is_complete = find_first_missing_row(*segment) >= scan.get_end_row();
     record_probe(is_complete ? "stripes.rebuild_rows_durable" : "stripes.rebuild_interrupted");
     if (is_complete) completed_bytes_ += size_bytes;
-    if (repaired_columns.any() && scan.get_lost_row_count() > 0) {
-      environment_.logger.log_error("{} rows from row {} of segment {} cannot be rebuilt",
-                                    scan.get_lost_row_count(), first_row, segment->id);
-      environment_.on_lost_rows(segment->get_row_address(first_row),
-                                segment->get_row_address(scan.get_end_row()));
-    }
+    if (repaired_columns.any()) report_lost_rows(*segment, first_row, scan);
     co_await pacer.charge_bytes(size_bytes);
     if (!is_complete) co_return;
   }

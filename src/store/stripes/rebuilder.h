@@ -6,8 +6,10 @@
 namespace pairstore::stripes {
 
 class Pacer;
+class StripeScan;
 
-// Restores the missing rows of every column that is on a usable disk, in place.
+// Restores the missing rows of every column that is on a usable disk, in place. A row becomes valid
+// only once its cell is written and synced, however long read errors prevent that.
 class Rebuilder {
  public:
   Rebuilder(StoreEnvironment& environment, SegmentTable& table)
@@ -27,14 +29,17 @@ class Rebuilder {
   Task<> rebuild_segments(SegmentId& next_id, Pacer& pacer);
   // Returns early if a disk fails.
   Task<> rebuild_segment(SegmentPointer segment, Pacer& pacer);
-  // Starts the timeout of the current rebuild at the first call. Returns false once it has passed.
-  bool try_wait_for_read_errors();
+  // Read errors block the scan at first_row. Once they have lasted kReadErrorTimeout, reports the
+  // lost rows and writes all others, as a last resort for reads. None of them becomes valid.
+  Task<> handle_read_errors(SegmentPointer segment, uint32_t first_row, Pacer& pacer);
+  void report_lost_rows(const Segment& segment, uint32_t first_row, const StripeScan& scan);
 
   StoreEnvironment& environment_;
   SegmentTable& table_;
   Condition work_added_;
   uint64_t completed_bytes_ = 0;
-  std::optional<TimePoint> read_error_deadline_;
+  // Of the segments that read errors block. TimePoint::max() once the deadline has been handled.
+  std::map<SegmentId, TimePoint> read_error_deadlines_;
   Task<> task_;
 };
 

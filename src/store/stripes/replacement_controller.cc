@@ -64,7 +64,11 @@ void ReplacementController::start_safe_rebuilds() {
 
 Status ReplacementController::accept_replacement(size_t disk_index, bool accepts_data_loss) {
   const Disk& disk = disks_.get_disk(disk_index);
-  if (!disk.state.is_available || !disk.is_replaced) return {};
+  if (!disk.state.is_available || !disk.is_replaced) {
+    environment_
+        .request_checkpoint();  // It stores a replacement that was safe without an operator.
+    return {};
+  }
   if (is_required(disk_index)) {
     if (!accepts_data_loss) return make_required_disk_error(disks_.get_disk_name(disk_index));
     environment_.logger.make_event_logger("loss").log_warning(

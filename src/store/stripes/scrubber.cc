@@ -96,6 +96,10 @@ Task<> Scrubber::scrub_segments() {
         environment_.on_lost_rows(segment->get_row_address(first_row),
                                   segment->get_row_address(scan.get_end_row()));
       }
+    } else if (!segment->is_deleted && record_.lost_row_count < record_.previous_lost_row_count) {
+      // Rows that an absent disk leaves undecided may be those that the previous scrub has found.
+      record_.lost_row_count = std::min(record_.lost_row_count + scan.get_lost_row_count(),
+                                        record_.previous_lost_row_count);
     }
     record_.next_segment_id = segment->id;
     record_.next_row = scan.get_end_row();

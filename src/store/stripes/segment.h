@@ -23,6 +23,8 @@ struct Segment : SegmentDescriptor {
   DiskMask preferred_disks;  // At the same time.
   // Background I/O keeps a deleted segment alive, but must not write to it.
   bool is_deleted = false;
+  // By column: the highest valid_row_count that an invalidation has reset under this owner.
+  std::array<uint32_t, kMaxColumnCount> invalidated_row_counts{};
 
   [[nodiscard]] uint32_t get_max_stripe_row_count() const {
     return kMaxStripeCellCount / data_column_count;

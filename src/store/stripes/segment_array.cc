@@ -42,9 +42,16 @@ proto::DiskHealth get_disk_health(const Disk& disk, uint64_t missing_bytes) {
   if (disk.is_rolled_back) return proto::DISK_HEALTH_ROLLED_BACK;
   if (disk.is_too_small) return proto::DISK_HEALTH_UNAVAILABLE;
   if (disk.is_suspended) return proto::DISK_HEALTH_SUSPENDED;
+  if (disk.queue.is_unreadable()) return proto::DISK_HEALTH_UNREADABLE;
   if (disk.speed == DiskSpeed::kStalled) return proto::DISK_HEALTH_STALLED;
   return missing_bytes > 0 ? proto::DISK_HEALTH_REBUILDING : proto::DISK_HEALTH_ONLINE;
 }
+
+// What a checkpoint records of a disk.
+struct DiskCheckpoint {
+  DiskRecord record;
+  uint64_t rebuilt_bytes = 0;
+};
 
 class ErasureCodedSegmentArray final : public SegmentArray {
  public:
@@ -72,6 +79,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     ArrayState state{.geometry = table_.get_geometry(), .scrub = scrubber_.get_record()};
     for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
       state.disks.push_back(disks_.get_disk(disk_index).record);
+      written_disks_[disk_index].record = state.disks.back();
     }
     return encode_array_state(state);
   }
@@ -85,6 +93,9 @@ class ErasureCodedSegmentArray final : public SegmentArray {
         std::max(state->disks.size(), pool.data_disks_per_shelf * kShelfCount);
     if (Status status = check_geometry(state->geometry, disk_count, pool); !status) return status;
     disks_.restore_records(state->disks, state->geometry);
+    for (size_t disk_index = 0; disk_index < state->disks.size(); ++disk_index) {
+      committed_disks_[disk_index].record = state->disks[disk_index];
+    }
     table_.set_geometry(state->geometry);
     scrubber_.restore_record(state->scrub);
     handle_disk_state_change();
@@ -105,12 +116,19 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     scrubber_.start_task();
     prober_.start_task();
     read_prober_.start_task();
+    if (!table_.get_segments().empty()) first_probes_ = send_first_probes();
     is_restored_ = true;
     replacements_.start_safe_rebuilds();
     request_relocation();
   }
 
-  Task<> begin_checkpoint() override { return writer_.begin_checkpoint(); }
+  Task<> begin_checkpoint() override {
+    co_await writer_.begin_checkpoint();
+    for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
+      written_disks_[disk_index].rebuilt_bytes = disks_.get_disk(disk_index).rebuilt_bytes;
+    }
+  }
+
   void set_priority(double priority) override { writer_.set_priority(priority); }
   void defer_writes(Duration duration) override { writer_.defer_writes(duration); }
 
@@ -135,7 +153,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     co_return status;
   }
 
-  void confirm_checkpoint() override {}
+  void confirm_checkpoint() override { committed_disks_ = written_disks_; }
 
   void delete_segment(SegmentId segment_id) override {
     writer_.finish_stripe(segment_id);
@@ -252,7 +270,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     Disk& disk = disks_.get_disk(disk_index);
     if (disk.record.is_failed != 0) return {};
     if (!disks_.has_write_quorum(disks_.get_usable_disks().reset(disk_index)) ||
-        table_.depends_on_disk(disk_index, disks_.get_usable_disks())) {
+        table_.depends_on_disk(disk_index, disks_.select_disks(&Disk::provides_redundancy))) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the pool has no redundancy left to do without disk {}; bring back or "
                         "replace the other disks that 'pairstore disk list' does not show as "
@@ -285,6 +303,15 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     return make_error(ErrorCode::kNotFound,
                       "pool {} has no data disk {} in shelf {}; see 'pairstore disk list'",
                       environment_.pool.get_pool().name, address.slot_index, address.shelf_index);
+  }
+
+  // A disk that fails every read must not count as redundancy after a takeover either.
+  Task<> send_first_probes() {
+    constexpr Duration kFirstProbeDelay = std::chrono::milliseconds(100);
+    co_await sleep_for(environment_.runtime, kFirstProbeDelay);
+    for (const auto& disk : disks_.get_disks()) {
+      if (disk->is_usable()) disk->queue.send_probe();
+    }
   }
 
   void grow_disks() {
@@ -336,9 +363,13 @@ class ErasureCodedSegmentArray final : public SegmentArray {
       entry.set_used_bytes(used_bytes[disk_index]);
       entry.set_missing_bytes(used_bytes[disk_index] - valid_bytes[disk_index]);
       entry.set_health(get_disk_health(disk, entry.missing_bytes()));
-      entry.set_is_required(!disk.is_usable() && replacements_.is_required(disk_index));
+      entry.set_is_required(!disk.provides_redundancy() && replacements_.is_required(disk_index));
       entry.set_is_slow(disk.is_slow());
       entry.set_repaired_block_count(disk.repaired_block_count);
+      const DiskCheckpoint& committed = committed_disks_[disk_index];
+      entry.set_uncommitted_bytes(disk.rebuilt_bytes - committed.rebuilt_bytes);
+      entry.set_is_record_uncommitted(disk.record.disk_id != committed.record.disk_id ||
+                                      disk.record.is_failed != committed.record.is_failed);
     }
   }
 
@@ -353,9 +384,12 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   Rebuilder rebuilder_;
   Scrubber scrubber_;
   ReplacementController replacements_;
+  std::array<DiskCheckpoint, kMaxDiskCount> written_disks_;  // Of the last attempt.
+  std::array<DiskCheckpoint, kMaxDiskCount> committed_disks_;
   DiskMask last_usable_disks_;
   uint64_t disk_change_count_ = 0;  // Of last_usable_disks_.
   bool is_restored_ = false;
+  Task<> first_probes_;
 };
 
 }  // namespace

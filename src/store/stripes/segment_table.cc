@@ -18,7 +18,8 @@ void SegmentTable::handle_disk_change() {
 void SegmentTable::apply_invalidations(Segment& segment) const {
   for (size_t column = 0; column < segment.column_count; ++column) {
     if (segment.disks[column]->record.invalidation_generation > segment.disk_generation) {
-      segment.columns[column].valid_row_count = 0;
+      uint32_t& row_count = segment.invalidated_row_counts[column];
+      row_count = std::max(row_count, std::exchange(segment.columns[column].valid_row_count, 0));
     }
   }
   segment.disk_generation = disks_.get_generation();
@@ -146,7 +147,7 @@ uint64_t SegmentTable::get_degraded_bytes() const {
   for (const auto& [segment_id, segment] : segments_) {
     uint32_t complete_row_count = segment->row_count;
     for (size_t column = 0; column < segment->column_count; ++column) {
-      const bool is_usable = segment->disks[column]->is_usable();
+      const bool is_usable = segment->disks[column]->provides_redundancy();
       complete_row_count =
           std::min(complete_row_count, is_usable ? segment->columns[column].valid_row_count : 0);
     }
@@ -202,7 +203,9 @@ uint64_t SegmentTable::count_unprotected_bytes() const {
     std::array<uint32_t, kMaxColumnCount> row_counts{};
     for (size_t column = 0; column < segment->column_count; ++column) {
       const Disk& disk = *segment->disks[column];
-      if (disk.record.is_failed != 0 || disk.is_original_missing()) continue;
+      if (disk.record.is_failed != 0 || disk.is_original_missing() || disk.queue.is_unreadable()) {
+        continue;
+      }
       row_counts[column] = segment->columns[column].valid_row_count;
     }
     std::ranges::sort(row_counts, std::greater());

@@ -47,14 +47,14 @@ Task<> StripeScan::read_columns(Sources sources) {
 Task<> StripeScan::verify_rows(Sources sources) {
   co_await read_columns(sources);
   co_await correct_rows();
-  if (lost_row_count_ == 0) co_return;
+  if (lost_rows_.empty()) co_return;
   co_await read_columns(Sources::kAvailable);
   co_await correct_rows();
 }
 
 Task<> StripeScan::correct_rows() {
   end_row_ = rows_.get_first_row();
-  lost_row_count_ = 0;
+  lost_rows_.clear();
   std::optional<StripeHeader> header;
   for (uint32_t stripe_end_row = end_row_; end_row_ < rows_.get_end_row(); ++end_row_) {
     if (end_row_ == stripe_end_row) {
@@ -66,17 +66,16 @@ Task<> StripeScan::correct_rows() {
     if (header) {
       correct_row(*header, end_row_);
     } else {
-      ++lost_row_count_;
+      lost_rows_.push_back(end_row_);
     }
     if ((end_row_ + 1) % kRowsPerYield == 0) co_await yield_to_event_loop(clock_);
   }
 }
 
 bool StripeScan::correct_cell(size_t column, uint32_t row, CellVerifier is_correct) {
-  if (rows_.get_loaded_columns()[column] && is_correct(rows_.get_cells(column, row))) return true;
-  if (!rows_.reconstruct_cell(column, row, is_correct)) return false;
-  get_corrected_columns(row)[column] = true;
-  return true;
+  const RowBuffer::CellState state = rows_.recover_cell(column, row, is_correct);
+  if (state == RowBuffer::CellState::kCorrected) get_corrected_columns(row)[column] = true;
+  return state != RowBuffer::CellState::kLost;
 }
 
 std::optional<StripeHeader> StripeScan::correct_header(uint32_t row) {
@@ -99,7 +98,7 @@ void StripeScan::correct_row(const StripeHeader& header, uint32_t row) {
     });
   }
   if (is_lost) {
-    ++lost_row_count_;
+    lost_rows_.push_back(row);
   } else {
     correct_parity(row);
   }
@@ -113,14 +112,21 @@ void StripeScan::correct_parity(uint32_t row) {
   }
   segment_.code->encode_parity(expected, kBlockSize);
   for (size_t column = segment_.data_column_count; column < segment_.column_count; ++column) {
-    std::byte* cell = rows_.get_cells(column, row).data();
-    if (rows_.get_loaded_columns()[column] &&
-        std::memcmp(cell, expected[column], kBlockSize) == 0) {
-      continue;
+    if (rows_.set_cell(column, row, {expected[column], kBlockSize}) ==
+        RowBuffer::CellState::kCorrected) {
+      get_corrected_columns(row)[column] = true;
     }
-    std::memcpy(cell, expected[column], kBlockSize);
-    get_corrected_columns(row)[column] = true;
   }
+}
+
+bool StripeScan::encode_lost_rows() {
+  bool is_complete = true;
+  for (const uint32_t row : lost_rows_) {
+    const std::optional<ColumnSet> changed_columns = rows_.encode_untrusted_cells(row);
+    get_corrected_columns(row) |= changed_columns.value_or(ColumnSet());
+    is_complete &= changed_columns.has_value();
+  }
+  return is_complete;
 }
 
 ColumnSet& StripeScan::get_corrected_columns(uint32_t row) {
@@ -128,7 +134,7 @@ ColumnSet& StripeScan::get_corrected_columns(uint32_t row) {
 }
 
 bool StripeScan::is_conclusive() const {
-  return lost_row_count_ == 0 || rows_.get_awaited_columns().none();
+  return lost_rows_.empty() || rows_.get_awaited_columns().none();
 }
 
 uint32_t StripeScan::count_corrected_cells(size_t column) const {
@@ -167,6 +173,10 @@ Task<> StripeScan::repair_column(size_t column) {
   for (const Task<Status>& write : writes) {
     const Status status = co_await write;
     if (!status) co_return;
+  }
+  for (uint32_t row = rows_.get_first_row(); row < end_row_; ++row) {
+    if (!get_corrected_columns(row)[column] || rows_.is_cell_loaded(column, row)) continue;
+    disk.queue.verify_readable(segment_.get_disk_offset(column, row), kBlockSize);
   }
   // A cell of an invalid column can be correct but volatile, after an interrupted rebuild.
   const bool is_valid = segment_.columns[column].valid_row_count >= end_row_;

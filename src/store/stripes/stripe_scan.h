@@ -17,17 +17,20 @@ class StripeScan {
 
   // Computes the correct contents of all columns.
   Task<> verify_rows(Sources sources = Sources::kInService);
+  // Computes the cells of invalid columns in lost rows too, so that the intact blocks of those rows
+  // regain their redundancy. Requires is_conclusive(). Returns false if read errors prevent that.
+  bool encode_lost_rows();
   // Writes the cells that were wrong, and syncs them and every column that is not yet valid.
   // Returns the columns that are now durable and correct, apart from lost rows.
   Task<ColumnSet> repair_columns();
 
   // The results of verify_rows().
   [[nodiscard]] uint32_t get_end_row() const { return end_row_; }
-  [[nodiscard]] uint32_t get_lost_row_count() const { return lost_row_count_; }
+  [[nodiscard]] uint32_t get_lost_row_count() const {
+    return static_cast<uint32_t>(lost_rows_.size());
+  }
   // False if rows count as lost that a disk which did not answer may still hold.
   [[nodiscard]] bool is_conclusive() const;
-  // True if a disk has answered with an I/O error, which may pass.
-  [[nodiscard]] bool has_read_error() const { return rows_.get_unreadable_columns().any(); }
   // Counts wrong and unread cells whose correct contents are known.
   [[nodiscard]] uint32_t count_corrected_cells(size_t column) const;
 
@@ -47,7 +50,7 @@ class StripeScan {
   const Segment& segment_;
   RowBuffer rows_;
   uint32_t end_row_;
-  uint32_t lost_row_count_ = 0;
+  std::vector<uint32_t> lost_rows_;
   std::vector<ColumnSet> corrected_columns_;  // Of each row.
   ColumnSet repaired_columns_;
   std::array<uint64_t, kMaxColumnCount> initial_failure_counts_{};

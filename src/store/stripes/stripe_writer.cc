@@ -35,6 +35,7 @@ Task<> StripeWriter::begin_checkpoint() {
     record_probe("stripes.checkpoint_waits_for_disks");
     co_await progress_.wait();
   }
+  initially_suspended_disks_ = disks_.select_disks(&Disk::is_suspended);
 }
 
 size_t StripeWriter::append_blocks(const SegmentPointer& segment,
@@ -221,6 +222,12 @@ Task<> StripeWriter::wait_for_completions() {
 }
 
 Task<Status> StripeWriter::flush() {
+  // Failed repairs can suspend a disk before this attempt writes to it. The caller has then kept
+  // metadata on that disk, which its next attempt moves.
+  if ((disks_.select_disks(&Disk::is_suspended) & ~initially_suspended_disks_).any()) {
+    record_result(*attempt_, make_error(ErrorCode::kUnavailable,
+                                        "a disk was suspended during the checkpoint"));
+  }
   while (!open_stripes_.empty()) finish_stripe(open_stripes_.begin()->first);
   while (!open_groups_.empty()) finish_group(open_groups_.begin()->first);
   co_await wait_for_completions();

@@ -72,6 +72,7 @@ class StripeWriter {
   std::shared_ptr<Attempt> attempt_ = std::make_shared<Attempt>();
   // The disks that were usable when the previous attempt failed. Empty if it succeeded.
   DiskMask disks_of_failed_attempt_;
+  DiskMask initially_suspended_disks_;  // At begin_checkpoint().
   std::map<SegmentId, std::unique_ptr<StripeBuffer>> open_stripes_;
   std::map<SegmentId, StripeGroup> open_groups_;
   std::deque<StripeGroup> waiting_groups_;  // Finished, and all their blocks are borrowed.

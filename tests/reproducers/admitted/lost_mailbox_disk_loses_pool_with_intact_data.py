@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Acknowledged data stays readable while the data disks of two shelves are intact.
 
 Case: a volume is filled and checkpointed. Shelf 0 is destroyed. Before its replacement starts,

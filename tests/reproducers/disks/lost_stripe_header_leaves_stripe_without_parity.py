@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """After a rebuild, with degraded_bytes 0, data survives the loss of a shelf.
 
 One 4 KiB sector, which holds a stripe header, is latently corrupt when a shelf of a 4+2 pool is

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`disk replace` needs --accept-data-loss if the data cannot be rebuilt, and an empty file is not
 written while data depends on the original.
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """PairstoreDataDamaged and the note of `status` report rows that parity cannot repair.
 
 A scrub finds a row that is damaged on three disks. A shelf is stopped, a second scrub runs, and the

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A rebuild continues after a takeover, and with degraded_bytes 0 data survives the loss of a
 shelf.
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """With too many disks down or frozen, reads wait. docs/disks.md: "Reads of data that is still being
 rebuilt on another shelf wait for this one."
 

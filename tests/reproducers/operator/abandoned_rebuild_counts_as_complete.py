@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Once degraded_bytes is 0, data survives the loss of one shelf.
 
 pair0-shelf1 is replaced. During its rebuild, one disk of pair0-shelf0 gives read errors for a

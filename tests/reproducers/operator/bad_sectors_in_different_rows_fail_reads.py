@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Reads fail only beyond parity, that is, if a row has more damaged columns than parity.
 
 Three data disks of a 4+2 pool each have one unreadable sector, in three different rows of one

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`check` changes nothing, and prints each defect and then exits with 1.
 
 All nodes are stopped, and the three shelf directories are empty, as if their file systems were not

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A disk that `disk fail` has taken out of service stays `failed` until it is replaced.
 
 `disk fail` returns before any checkpoint has stored the flag. In a busy pool that takes seconds. If

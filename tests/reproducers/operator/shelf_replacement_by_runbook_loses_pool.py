@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Shelves can be replaced one at a time without loss.
 
 docs/runbook.md ("Replacing a node") and docs/disks.md say that the next shelf may be stopped once

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A data disk that is out of service is reported, and a shelf can be replaced.
 
 Every read of one data disk fails with EIO, including those of its label, while its writes succeed.

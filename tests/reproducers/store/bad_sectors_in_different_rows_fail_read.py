@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A read fails only if a row has more damaged columns than parity.
 
 Three disks of a 4+2 pool have one unreadable sector each, in three different rows, so each row has

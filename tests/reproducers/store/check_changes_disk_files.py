@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`check`, with stopped controllers, changes nothing.
 
 With the cluster stopped and one data disk file absent, `check` writes a new reservation into the

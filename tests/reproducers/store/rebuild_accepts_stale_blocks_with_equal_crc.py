@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A read returns the latest acknowledged write, also after a shelf was down.
 
 The pool has `encryption.enabled = false`. Each 4 KiB block that the host writes ends with the

@@ -122,6 +122,18 @@ TEST_F(ShelfDiskFailureTest, KeepalivesDoNotHideAStalledMailboxDisk) {
   EXPECT_EQ(execute_request(kCheckReservation).status, kUnavailable);
 }
 
+TEST_F(ShelfDiskFailureTest, ReadOfAStalledDiskIsNoIoError) {
+  constexpr Duration kTimeout = std::chrono::milliseconds(200);
+  cluster_.settings.detection.shelf_timeout = kTimeout;
+  restart_server();
+  reserve_epoch(1);
+  send_request(kWrite, block_);
+  const auto stalled_write = intercept_operation("data0");
+  ASSERT_TRUE(run_until([&] { return close_error_.has_value(); }));
+  connect_to_server(Service::kShelf);
+  EXPECT_EQ(execute_request(kRead).status, kUnavailable);
+}
+
 TEST_F(ShelfDiskFailureTest, ReadsDoNotHideAStalledSync) {
   cluster_.settings.detection.shelf_timeout = std::chrono::milliseconds(200);
   restart_server();

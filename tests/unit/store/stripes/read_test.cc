@@ -131,6 +131,12 @@ TEST_F(StripeReadTest, RolledBackShelfSuppliesIntactBlocksAsALastResort) {
   for (const DiskAddress disk : disks_.list_shelf_disks(0)) {
     disks_.roll_back_disk(disk, disks_.get_disk_image(disk));
   }
+  // A stale cell can have the right checksum, so the read waits while shelf 1 may return.
+  Task<Status> read = read_blocks(blocks_);
+  bed_.run_for(std::chrono::seconds(5));
+  ASSERT_TRUE(read.is_running());
+  for (const DiskAddress disk : disks_.list_shelf_disks(1)) disks_.replace_disk(disk);
+  EXPECT_TRUE(bed_.run_task(std::move(read)));
   expect_all_blocks_readable();
 }
 

@@ -49,11 +49,14 @@ void MemoryDiskArray::read(DiskAddress address, uint64_t offset, size_t length,
   submit({address, [=, this, on_complete = std::move(on_complete)](bool is_available) mutable {
             Bytes data;
             data.reserve(length);
+            bool has_io_error = address == options_.broken_disk;
             for (uint64_t index = offset / kBlockSize; data.size() < length; ++index) {
               append_bytes(data, *get_block(disks_.at(address).blocks, index));
+              has_io_error |=
+                  options_.is_block_unreadable && options_.is_block_unreadable(address, index);
             }
-            return [status = make_status(is_available, address == options_.broken_disk),
-                    data = std::move(data), on_complete = std::move(on_complete)]() mutable {
+            return [status = make_status(is_available, has_io_error), data = std::move(data),
+                    on_complete = std::move(on_complete)]() mutable {
               on_complete(status ? Result<ByteSpan>(data) : forward_error(status));
             };
           }});

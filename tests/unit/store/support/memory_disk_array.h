@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <random>
 
@@ -22,6 +23,8 @@ class MemoryDiskArray final : public DiskArray {
     Duration shelf_timeout = Settings().detection.shelf_timeout;
     double write_failure_probability = 0;    // Of each write and sync. The disk stays available.
     std::optional<DiskAddress> broken_disk;  // Stays available, but fails every operation.
+    // Optional. A read fails with kIoError if this accepts one of its blocks.
+    std::function<bool(DiskAddress, uint64_t /*block_index*/)> is_block_unreadable;
   };
 
   struct Counters {

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "runtime/runtime.h"
+
+namespace pairstore {
+
+// Opens an existing disk file and never changes it. Writes are kept in memory, where later reads
+// see them, so the caller must limit them to labels. The file cannot grow or shrink.
+Result<std::unique_ptr<DiskFile>> open_read_only_disk_file(Runtime& runtime,
+                                                           const std::string& path);
+
+}  // namespace pairstore
