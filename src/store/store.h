@@ -133,6 +133,12 @@ struct ExclusiveBlockCounts {
   std::optional<uint64_t> next_position;  // Nullopt after the last part.
 };
 
+// One part of a pass over a volume.
+struct SharedBlockCount {
+  uint64_t block_count = 0;
+  std::optional<uint64_t> next_block;  // Nullopt after the last part.
+};
+
 // The blocks that a store has appended since it was opened, without stripe headers and parity.
 struct StoreAppendedBytes {
   uint64_t host_data = 0;
@@ -143,6 +149,7 @@ struct StoreAppendedBytes {
 struct StoreUsage {
   uint64_t used_bytes = 0;      // Counted against the pool's capacity.
   uint64_t degraded_bytes = 0;  // Data that has less than its full redundancy.
+  uint64_t map_bytes = 0;       // The pages of the block map.
   // The largest capacity for which the disks have space. The configured one can be higher.
   uint64_t max_capacity_bytes = UINT64_MAX;
   StoreAppendedBytes appended_bytes;
@@ -192,6 +199,10 @@ class Store {
   // Counts each volume's exclusive blocks in a bounded part of the map. A pass starts at position
   // 0.
   virtual Task<ExclusiveBlockCounts> count_exclusive_blocks(uint64_t position) = 0;
+  // Counts the blocks of the volume that another one reads too, in a bounded part from first_block
+  // on. A pass starts at 0. Nullopt while a trim is deferred or a map page is unreadable.
+  virtual Task<std::optional<SharedBlockCount>> count_shared_blocks(VolumeId volume_id,
+                                                                    uint64_t first_block) = 0;
 
   // Makes batch durable and returns the new root, which the caller commits to the mailbox. Until
   // confirm_checkpoint(), the next owner may open either root, and after the previous root it
@@ -219,7 +230,9 @@ class Store {
   [[nodiscard]] virtual uint64_t get_volume_used_bytes(VolumeId volume_id) const = 0;
   // Returns a lower bound of the used bytes that no other volume can read. Writing the whole
   // volume adds at most its size less this. Exact unless copies have overwritten shared blocks.
-  [[nodiscard]] virtual uint64_t get_volume_private_bytes(VolumeId volume_id) const = 0;
+  // max_shared_bytes improves it: the result of count_shared_blocks() since the volume's last copy.
+  [[nodiscard]] virtual uint64_t get_volume_private_bytes(
+      VolumeId volume_id, std::optional<uint64_t> max_shared_bytes) const = 0;
   // True if later checkpoints may still free the space of deleted or trimmed data.
   [[nodiscard]] virtual bool is_reclaiming() const = 0;
 

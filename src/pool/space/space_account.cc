@@ -16,6 +16,14 @@ constexpr uint64_t kMinCheckpointBytes = 512 * kKiB;
 // Deleting a snapshot of a large volume can scan its map for minutes and free nothing.
 constexpr Duration kMaxReclaimWait = std::chrono::seconds(5);
 
+// An ownership entry has 24 bytes and covers 64 blocks. Pages can be less than half full.
+constexpr uint64_t kHoleEntrySize = 64;
+constexpr uint64_t kBytesPerHoleEntry = 64 * kBlockSize;
+
+// The disks have this much space for the block map besides the capacity. The entries of data blocks
+// need less than half of it.
+uint64_t get_map_allowance(uint64_t capacity_bytes) { return (capacity_bytes / 16) + kMiB; }
+
 // Returns the size of the blocks that a checkpoint writes for the record.
 uint32_t get_allocation_bound(const RecordHeader& header) {
   const uint64_t end_offset = header.volume_offset + header.length;
@@ -48,11 +56,61 @@ SpaceAccount::SpaceAccount(Dependencies dependencies)
       writer_(dependencies.writer),
       store_(dependencies.store),
       checkpointer_(dependencies.checkpointer),
-      resolver_(state_, store_, std::move(dependencies.on_lookup)) {
+      on_lookup_(std::move(dependencies.on_lookup)),
+      resolver_(state_, store_, [this] { on_lookup_(); }),
+      shared_space_(dependencies.clock, store_, [this] {
+        update_promises();
+        on_lookup_();
+      }) {
   update_promises();
 }
 
 Result<AdmissionResult> SpaceAccount::try_allocate(RecordHeader& header) {
+  const uint64_t hole_bytes = get_hole_entry_bytes(header);
+  if (hole_bytes == 0) return try_allocate_blocks(header);
+  if (total_pending_hole_bytes_ > get_map_allowance(capacity_bytes_) / 2) {
+    request_urgent_checkpoint();
+    return AdmissionResult::kFlowMustWait;
+  }
+  if (excess_map_bytes_ > 0 && hole_bytes > get_free_bytes()) {
+    return delay_or_refuse_write({header.volume_id, header.client_id}, /*may_fit=*/false);
+  }
+  Result<AdmissionResult> result = try_allocate_blocks(header);
+  if (result != AdmissionResult::kAdmitted) return result;
+  pending_hole_bytes_[state_.get_generations().back().begin_offset] += hole_bytes;
+  total_pending_hole_bytes_ += hole_bytes;
+  return admit_flow({header.volume_id, header.client_id});
+}
+
+uint64_t SpaceAccount::get_hole_entry_bytes(const RecordHeader& header) const {
+  // The promise of a reserved volume covers far more than its holes.
+  if (header.type != RecordType::kZero || reserved_volume_ids_.contains(header.volume_id)) return 0;
+  uint64_t shared_bytes = store_.get_used_bytes() + state_.get_allocation_bytes();
+  if (!is_copied_in_journal(header.volume_id)) {
+    const uint64_t used_bytes = store_.get_volume_used_bytes(header.volume_id);
+    shared_bytes = used_bytes - std::min(used_bytes, store_.get_volume_private_bytes(
+                                                         header.volume_id, std::nullopt));
+  }
+  const uint64_t entry_count =
+      divide_rounding_up(header.volume_offset + header.length, kBytesPerHoleEntry) -
+      (header.volume_offset / kBytesPerHoleEntry);
+  return std::min(entry_count, shared_bytes / kBlockSize) * kHoleEntrySize;
+}
+
+void SpaceAccount::update_map_space() {
+  const StoreUsage usage = store_.get_usage();
+  capacity_bytes_ = std::min(pool_.capacity_bytes, usage.max_capacity_bytes);
+  excess_map_bytes_ =
+      usage.map_bytes - std::min(usage.map_bytes, get_map_allowance(capacity_bytes_));
+  if (store_.is_reclaiming()) return;  // Sweeps write the entries of long ranges.
+  const auto end = pending_hole_bytes_.lower_bound(state_.get_ring().get_tail().offset);
+  for (auto entry = pending_hole_bytes_.begin(); entry != end;
+       entry = pending_hole_bytes_.erase(entry)) {
+    total_pending_hole_bytes_ -= entry->second;
+  }
+}
+
+Result<AdmissionResult> SpaceAccount::try_allocate_blocks(RecordHeader& header) {
   header.allocation_bytes = get_allocation_bound(header);
   if (header.allocation_bytes == 0) return AdmissionResult::kAdmitted;
   const uint64_t used_bytes = store_.get_used_bytes();
@@ -120,7 +178,8 @@ Result<AdmissionResult> SpaceAccount::try_admit_command(FlowId flow_id,
   const bool may_fit =
       *added_bytes <= free_bytes && state_.get_ring().get_tail().offset < blocked_offset;
   if (may_fit || (*added_bytes <= capacity_bytes_ && may_journal_free_space(blocked_offset)) ||
-      release_snapshots_for_command(command, *added_bytes + growth_bytes - free_bytes)) {
+      release_snapshots_for_command(command, *added_bytes + growth_bytes - free_bytes) ||
+      shared_space_.request_urgent_measurement()) {
     request_urgent_checkpoint();
     return AdmissionResult::kFlowMustWait;
   }
@@ -147,7 +206,7 @@ void SpaceAccount::record_command(const proto::Command& command) {
 }
 
 void SpaceAccount::update_promises() {
-  capacity_bytes_ = std::min(pool_.capacity_bytes, store_.get_usage().max_capacity_bytes);
+  update_map_space();
   const uint64_t tail_offset = state_.get_ring().get_tail().offset;
   if (tail_offset != tail_offset_) {
     // A request blocked at or before tail_offset_ has had its checkpoint, or has been cancelled.
@@ -155,6 +214,7 @@ void SpaceAccount::update_promises() {
                    [this](const auto& entry) { return entry.second <= tail_offset_; });
     tail_offset_ = tail_offset;
     resolver_.clear_cache();
+    shared_space_.handle_checkpoint();
     discounts_.erase(discounts_.begin(), discounts_.lower_bound(tail_offset));
     measured_growth_bytes_.erase(measured_growth_bytes_.begin(),
                                  measured_growth_bytes_.lower_bound({tail_offset, 0}));
@@ -173,6 +233,7 @@ void SpaceAccount::update_promises() {
     total_discount_.overwrite_bytes += discount.overwrite_bytes;
     total_discount_.reserved_volume_bytes += discount.reserved_volume_bytes;
   }
+  select_measured_volumes();
   volume_promise_bytes_ = 0;
   for (const VolumeId volume_id : reserved_volume_ids_) {
     const Volume& volume = *catalog.find_by_id(volume_id);
@@ -187,6 +248,10 @@ uint64_t SpaceAccount::get_promised_bytes() const {
 }
 
 std::string SpaceAccount::describe_capacity_limit() const {
+  if (excess_map_bytes_ > 0) {
+    return fmt::format("; the map entries of trimmed clones take another {}",
+                       format_size(excess_map_bytes_));
+  }
   if (capacity_bytes_ == pool_.capacity_bytes) return "";
   return fmt::format(
       "; its disks hold only {} of its capacity of {}, so run 'pairstore disk grow' or add disks",
@@ -232,7 +297,7 @@ Result<AdmissionResult> SpaceAccount::delay_or_refuse_write(FlowId flow_id, bool
   const bool awaits_reclaim = reclaim_wait_start_ && now - *reclaim_wait_start_ < kMaxReclaimWait;
   if ((may_fit && state_.get_ring().get_tail().offset < blocked_offset) ||
       release_move_snapshots(/*missing_bytes=*/1) || may_journal_free_space(blocked_offset) ||
-      awaits_reclaim) {
+      awaits_reclaim || shared_space_.request_urgent_measurement()) {
     request_urgent_checkpoint();
     return AdmissionResult::kFlowMustWait;
   }
@@ -351,6 +416,18 @@ void SpaceAccount::update_reserved_volumes() {
   for (auto& [begin_offset, discount] : discounts_) discount.reserved_volume_bytes = 0;
 }
 
+void SpaceAccount::select_measured_volumes() {
+  absl::btree_set<VolumeId> volume_ids;
+  for (const VolumeId volume_id : reserved_volume_ids_) {
+    if (store_.get_volume_private_bytes(volume_id, std::nullopt) <
+            store_.get_volume_used_bytes(volume_id) &&
+        !is_copied_in_journal(volume_id)) {
+      volume_ids.insert(volume_id);
+    }
+  }
+  shared_space_.set_volumes(std::move(volume_ids));
+}
+
 void SpaceAccount::update_import_promises() {
   std::map<uint64_t, ImportPromise> previous_promises = std::exchange(import_promises_, {});
   move_ids_by_image_.clear();
@@ -443,12 +520,14 @@ bool SpaceAccount::is_copied_in_journal(VolumeId volume_id) const {
 
 uint64_t SpaceAccount::get_reusable_bytes(const Volume& volume) const {
   if (is_copied_in_journal(volume.id())) return 0;
-  return std::min(store_.get_volume_private_bytes(volume.id()),
-                  get_allocated_size(volume.size_bytes()));
+  return std::min(
+      store_.get_volume_private_bytes(volume.id(), shared_space_.find_shared_bytes(volume.id())),
+      get_allocated_size(volume.size_bytes()));
 }
 
 int64_t SpaceAccount::get_balance_bytes() const {
-  return static_cast<int64_t>(capacity_bytes_ - store_.get_used_bytes() - get_promised_bytes());
+  return static_cast<int64_t>(capacity_bytes_ - store_.get_used_bytes() - excess_map_bytes_ -
+                              get_promised_bytes());
 }
 
 bool SpaceAccount::may_journal_free_space(uint64_t end_offset) const {

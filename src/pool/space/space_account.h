@@ -2,6 +2,7 @@
 
 #include "pool/checkpointer.h"
 #include "pool/requests/admission_result.h"
+#include "pool/space/shared_space_meter.h"
 #include "pool/space/sharing_resolver.h"
 #include "protocol/host_protocol.h"
 
@@ -16,6 +17,9 @@ namespace pairstore {
 // kNoSpace, and never affects a reserved volume or a request that needs no additional space. The
 // second only delays, and ensures that every acknowledged write can be checkpointed.
 //
+// The pages of the block map count as used beyond an allowance, which only the holes of trimmed
+// copies can exceed.
+//
 // A request that may lack space waits, with only its own flow, for the checkpoint of the records
 // before it. Meanwhile the growth of every write is measured, so that the answer is final then.
 // The temporary snapshots of moves are released before any request is refused.
@@ -24,7 +28,7 @@ namespace pairstore {
 class SpaceAccount {
  public:
   struct Dependencies {
-    const Clock& clock;
+    Clock& clock;
     PoolLocator pool;
     const PoolState& state;
     JournalWriter& writer;
@@ -47,7 +51,7 @@ class SpaceAccount {
 
   // The configured capacity, or less if the disks have not grown with it.
   [[nodiscard]] uint64_t get_capacity_bytes() const { return capacity_bytes_; }
-  // Returns a suffix for a message, which is empty unless the disks limit the capacity.
+  // Returns a suffix for a message, which is empty unless the disks or the map limit the capacity.
   [[nodiscard]] std::string describe_capacity_limit() const;
   // As of the last checkpoint.
   [[nodiscard]] uint64_t get_promised_bytes() const;
@@ -66,6 +70,11 @@ class SpaceAccount {
     uint64_t unused_bytes = 0;
   };
 
+  // Like try_allocate(), for the record's data blocks.
+  Result<AdmissionResult> try_allocate_blocks(RecordHeader& header);
+  // Returns an upper bound of the map entries that hide the shared blocks of a zeroed range.
+  [[nodiscard]] uint64_t get_hole_entry_bytes(const RecordHeader& header) const;
+  void update_map_space();
   // Returns the additional space that the record takes, or nullopt until the store has answered.
   std::optional<uint64_t> try_measure_growth(RecordHeader& header);
   Result<AdmissionResult> delay_or_refuse_write(FlowId flow_id, bool may_fit);
@@ -82,6 +91,7 @@ class SpaceAccount {
   [[nodiscard]] uint64_t get_covered_growth_bytes(const proto::Command& command) const;
   void request_urgent_checkpoint();
   void update_reserved_volumes();
+  void select_measured_volumes();
   void update_import_promises();
 
   // Returns nullopt if the command needs no check.
@@ -105,7 +115,14 @@ class SpaceAccount {
   JournalWriter& writer_;
   Store& store_;
   Checkpointer& checkpointer_;
+  Callback<> on_lookup_;
   SharingResolver resolver_;
+  SharedSpaceMeter shared_space_;  // For the reserved volumes.
+  uint64_t excess_map_bytes_ = 0;
+  // get_hole_entry_bytes() of the records whose entries the store may have yet to write, by
+  // JournalGeneration::begin_offset.
+  std::map<uint64_t, uint64_t> pending_hole_bytes_;
+  uint64_t total_pending_hole_bytes_ = 0;
   uint64_t capacity_bytes_ = 0;
   // The journal's tail and the metadata version at the last update_promises().
   uint64_t tail_offset_ = 0;

@@ -26,6 +26,22 @@ constexpr uint64_t kBlobCopyOverheadBlocks = 12;
 constexpr Duration kReadCancellationDelay = std::chrono::seconds(2);
 constexpr size_t kMaxRewrittenPageCount = 4096;
 
+// Requires that log is in the state of checkpoint.
+uint64_t count_map_pages(const Checkpoint& checkpoint, const SegmentLog& log) {
+  uint64_t block_count = 0;
+  for (const auto& [segment_id, usage] : log.get_segments()) {
+    if (!usage.holds_data()) block_count += usage.live_blocks;
+  }
+  const auto subtract_blob = [&block_count](const Blob& blob) {
+    block_count -=
+        std::min<uint64_t>(block_count, blob.pointers.size() + blob.copy_pointers.size());
+  };
+  subtract_blob(checkpoint.manifest);
+  for (const auto& run : checkpoint.metadata_runs) subtract_blob(run->blob);
+  for (const auto& run : checkpoint.family_runs) subtract_blob(run->blob);
+  return block_count;
+}
+
 }  // namespace
 
 LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape,
@@ -133,6 +149,12 @@ Task<std::vector<BlockSharing>> LogStore::find_block_sharing(BlockRange range) {
 Task<ExclusiveBlockCounts> LogStore::count_exclusive_blocks(uint64_t position) {
   const std::shared_ptr<const Checkpoint> checkpoint = confirmed_;
   co_return co_await scan_exclusive_blocks(pages_, checkpoint->map, position);
+}
+
+Task<std::optional<SharedBlockCount>> LogStore::count_shared_blocks(VolumeId volume_id,
+                                                                    uint64_t first_block) {
+  const std::shared_ptr<const Checkpoint> checkpoint = confirmed_;
+  co_return co_await scan_shared_blocks(pages_, checkpoint->map, volume_id, first_block);
 }
 
 Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batch) {
@@ -505,7 +527,8 @@ std::shared_ptr<const PinnedCheckpoint> LogStore::make_pinned(Checkpoint checkpo
                                                               uint64_t checkpoint_number) {
   auto view = std::make_shared<ReadView>(
       ReadView{checkpoint_number, checkpoint.map, std::exchange(transaction_.changed_chunks, {})});
-  return {new PinnedCheckpoint{std::move(checkpoint), std::move(view)},
+  const uint64_t map_page_count = count_map_pages(checkpoint, log_);
+  return {new PinnedCheckpoint{std::move(checkpoint), std::move(view), map_page_count},
           [this](const PinnedCheckpoint* unused) {
             delete unused;
             release_condition_.notify_all();
@@ -576,6 +599,7 @@ uint64_t LogStore::get_used_bytes() const { return confirmed_->map.used_blocks *
 StoreUsage LogStore::get_usage() const {
   return {.used_bytes = get_used_bytes(),
           .degraded_bytes = array_->get_degraded_bytes(),
+          .map_bytes = pin_latest_checkpoint()->map_page_count * kBlockSize,
           .max_capacity_bytes = array_->get_max_capacity_bytes(),
           .appended_bytes = {.host_data = log_.get_appended_bytes(LogStream::kHostData),
                              .relocated_data = log_.get_appended_bytes(LogStream::kRelocatedData),
@@ -593,8 +617,9 @@ std::shared_ptr<const LossReport> LogStore::get_loss_report() const {
   return monitor_.get_report();
 }
 
-uint64_t LogStore::get_volume_private_bytes(VolumeId volume_id) const {
-  return count_private_blocks(confirmed_->map, volume_id) * kBlockSize;
+uint64_t LogStore::get_volume_private_bytes(VolumeId volume_id,
+                                            std::optional<uint64_t> max_shared_bytes) const {
+  return count_private_blocks(confirmed_->map, volume_id, max_shared_bytes) * kBlockSize;
 }
 
 bool LogStore::is_reclaiming() const { return confirmed_->map.has_sweep(); }

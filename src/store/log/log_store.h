@@ -9,6 +9,7 @@ namespace pairstore {
 
 struct PinnedCheckpoint : Checkpoint {
   std::shared_ptr<const ReadView> view;  // Pins nothing, so that it can pass between threads.
+  uint64_t map_page_count = 0;
 };
 
 // The log-structured Store. docs/store.md describes the design.
@@ -25,6 +26,8 @@ class LogStore final : public Store {
   Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) override;
   Task<std::vector<BlockSharing>> find_block_sharing(BlockRange range) override;
   Task<ExclusiveBlockCounts> count_exclusive_blocks(uint64_t position) override;
+  Task<std::optional<SharedBlockCount>> count_shared_blocks(VolumeId volume_id,
+                                                            uint64_t first_block) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
   void defer_writes(Duration duration) override { array_->defer_writes(duration); }
   void confirm_checkpoint() override;
@@ -53,7 +56,8 @@ class LogStore final : public Store {
   [[nodiscard]] StoreUsage get_usage() const override;
   [[nodiscard]] std::string get_checkpoint_obstacle() const override;
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const override;
-  [[nodiscard]] uint64_t get_volume_private_bytes(VolumeId volume_id) const override;
+  [[nodiscard]] uint64_t get_volume_private_bytes(
+      VolumeId volume_id, std::optional<uint64_t> max_shared_bytes) const override;
   [[nodiscard]] bool is_reclaiming() const override;
   [[nodiscard]] std::shared_ptr<const LossReport> get_loss_report() const override;
 

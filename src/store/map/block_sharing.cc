@@ -73,7 +73,8 @@ Task<> visit_scanned_chunks(PageStore& pages, const VolumeFamily& family,
 
 }  // namespace
 
-uint64_t count_private_blocks(const BlockMapState& state, VolumeId volume_id) {
+uint64_t count_private_blocks(const BlockMapState& state, VolumeId volume_id,
+                              std::optional<uint64_t> max_shared_bytes) {
   const auto found = state.family_ids.find_family_id(volume_id);
   if (!found) return 0;
   const VolumeFamily& family = *state.families.at(*found);
@@ -86,8 +87,10 @@ uint64_t count_private_blocks(const BlockMapState& state, VolumeId volume_id) {
     block_count += family.get_layer(layer_id).data_blocks;
   }
   // This also covers the blocks that format version 1 did not count by layer.
-  const bool is_alone = family.get_volume_layers().size() == 1 && !family.needs_recount();
-  return is_alone ? std::max(block_count, mapped_blocks) : block_count;
+  if (family.get_volume_layers().size() == 1) max_shared_bytes = 0;
+  if (!max_shared_bytes || family.needs_recount()) return block_count;
+  return std::max(block_count,
+                  mapped_blocks - std::min(mapped_blocks, *max_shared_bytes / kBlockSize));
 }
 
 Task<std::vector<BlockSharing>> scan_block_sharing(PageStore& pages, const BlockMapState& state,
@@ -157,6 +160,37 @@ Task<ExclusiveBlockCounts> scan_exclusive_blocks(PageStore& pages, const BlockMa
           ? family_position + get_key_chunk(scanned.entries.back().key).chunk_index + 1
           : uint64_t{family_id + 1} << kFamilyShift;
   co_return counts;
+}
+
+Task<std::optional<SharedBlockCount>> scan_shared_blocks(PageStore& pages,
+                                                         const BlockMapState& state,
+                                                         VolumeId volume_id, uint64_t first_block) {
+  SharedBlockCount count;
+  const auto family_id = state.family_ids.find_family_id(volume_id);
+  if (!family_id) co_return count;
+  const VolumeFamily& family = *state.families.at(*family_id);
+  // Layer::mapped_blocks, from which callers subtract the result, includes deferred holes.
+  if (!family.get_zeroing_layers().empty()) co_return std::nullopt;
+  const BufferedTree owners(pages, kOwnershipTree, state.ownership_tree);
+  const BufferedTree::PartialScan scanned = co_await owners.scan_readable(
+      get_family_key_range(*family_id, first_block / kBlocksPerChunk), kEntriesPerSharingScan);
+  if (!scanned.gaps.empty()) co_return std::nullopt;
+
+  const auto count_chunk = [&](uint64_t /*chunk_index*/, const ChunkOwnership& ownership) {
+    BlockMask mask = ownership.get_view(family.get_volume_layer_id(volume_id)).get_data_mask();
+    visit_exclusive_blocks(family, ownership.get_all_versions(),
+                           [&](VolumeId reader_id, BlockMask exclusive_mask) {
+                             if (reader_id == volume_id) mask &= ~exclusive_mask;
+                           });
+    count.block_count += std::popcount(mask);
+  };
+  const Task<> task = visit_scanned_chunks(pages, family, scanned, std::cref(count_chunk));
+  co_await task;
+  if (scanned.entries.size() >= kEntriesPerSharingScan) {
+    count.next_block =
+        (get_key_chunk(scanned.entries.back().key).chunk_index + 1) * kBlocksPerChunk;
+  }
+  co_return count;
 }
 
 }  // namespace pairstore

@@ -6,7 +6,8 @@
 namespace pairstore {
 
 // See Store::get_volume_private_bytes().
-uint64_t count_private_blocks(const BlockMapState& state, VolumeId volume_id);
+uint64_t count_private_blocks(const BlockMapState& state, VolumeId volume_id,
+                              std::optional<uint64_t> max_shared_bytes);
 
 // In each scan, state must stay valid and unchanged until the task ends. A block whose ownership
 // entries are unreadable counts as shared. See the Store's methods.
@@ -14,5 +15,8 @@ Task<std::vector<BlockSharing>> scan_block_sharing(PageStore& pages, const Block
                                                    BlockRange range);
 Task<ExclusiveBlockCounts> scan_exclusive_blocks(PageStore& pages, const BlockMapState& state,
                                                  uint64_t position);
+Task<std::optional<SharedBlockCount>> scan_shared_blocks(PageStore& pages,
+                                                         const BlockMapState& state,
+                                                         VolumeId volume_id, uint64_t first_block);
 
 }  // namespace pairstore

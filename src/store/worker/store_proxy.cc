@@ -286,6 +286,12 @@ Task<ExclusiveBlockCounts> StoreProxy::count_exclusive_blocks(uint64_t position)
       [position](LogStore& store) { return store.count_exclusive_blocks(position); });
 }
 
+Task<std::optional<SharedBlockCount>> StoreProxy::count_shared_blocks(VolumeId volume_id,
+                                                                      uint64_t first_block) {
+  return run_task<std::optional<SharedBlockCount>>(
+      [=](LogStore& store) { return store.count_shared_blocks(volume_id, first_block); });
+}
+
 Task<Result<std::string>> StoreProxy::write_checkpoint(const CheckpointBatch& batch) {
   const auto task = run_task<WithView<Result<std::string>>>([this, &batch](LogStore& store) {
     return publish_state_after(store.write_checkpoint(batch));
@@ -323,8 +329,9 @@ uint64_t StoreProxy::get_volume_used_bytes(VolumeId volume_id) const {
   return confirmed_view_->map.get_mapped_blocks(volume_id) * kBlockSize;
 }
 
-uint64_t StoreProxy::get_volume_private_bytes(VolumeId volume_id) const {
-  return count_private_blocks(confirmed_view_->map, volume_id) * kBlockSize;
+uint64_t StoreProxy::get_volume_private_bytes(VolumeId volume_id,
+                                              std::optional<uint64_t> max_shared_bytes) const {
+  return count_private_blocks(confirmed_view_->map, volume_id, max_shared_bytes) * kBlockSize;
 }
 
 bool StoreProxy::is_reclaiming() const { return confirmed_view_->map.has_sweep(); }

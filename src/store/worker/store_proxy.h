@@ -39,6 +39,8 @@ class StoreProxy final : public Store, private DiskManager {
   Task<Result<VolumeDifference>> compare_volumes(BlockRange range, VolumeId base_id) override;
   Task<std::vector<BlockSharing>> find_block_sharing(BlockRange range) override;
   Task<ExclusiveBlockCounts> count_exclusive_blocks(uint64_t position) override;
+  Task<std::optional<SharedBlockCount>> count_shared_blocks(VolumeId volume_id,
+                                                            uint64_t first_block) override;
   Task<Result<std::string>> write_checkpoint(const CheckpointBatch& batch) override;
   void defer_writes(Duration duration) override;
   void confirm_checkpoint() override;
@@ -46,7 +48,8 @@ class StoreProxy final : public Store, private DiskManager {
 
   [[nodiscard]] uint64_t get_used_bytes() const override;
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const override;
-  [[nodiscard]] uint64_t get_volume_private_bytes(VolumeId volume_id) const override;
+  [[nodiscard]] uint64_t get_volume_private_bytes(
+      VolumeId volume_id, std::optional<uint64_t> max_shared_bytes) const override;
   [[nodiscard]] bool is_reclaiming() const override;
   [[nodiscard]] StoreUsage get_usage() const override;
   [[nodiscard]] std::string get_checkpoint_obstacle() const override;

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Capacity is exact, and the pool sets aside a reserved volume's size, less the blocks that only it
 holds.
 

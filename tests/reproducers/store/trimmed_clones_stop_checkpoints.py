@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Trims succeed in a full pool, and an acknowledged write can always be checkpointed.
 
 A volume with scattered blocks fills 90% of a pool. Clones of its snapshot are created and trimmed,

@@ -38,6 +38,15 @@ class SpaceTest : public AdmissionFixture {
     });
   }
 
+  VolumeId clone_volume(const std::string& name, const std::string& source_name) {
+    EXPECT_EQ(execute_command([&](proto::Command& command) {
+                command.mutable_clone_volume()->set_name(name);
+                command.mutable_clone_volume()->set_source_name(source_name);
+              }),
+              kOk);
+    return query_volume(name).id();
+  }
+
   ErrorCode delete_volume(const std::string& name) {
     return execute_command([&](proto::Command& command) {
       command.mutable_delete_volume()->set_name(name);
@@ -173,6 +182,47 @@ TEST_F(SpaceTest, SnapshotsCannotTakeReservedSpace) {
   EXPECT_EQ(fill_pool(), 0);
   ASSERT_EQ(delete_volume("database@second"), kOk);
   EXPECT_EQ(create_snapshot("fourth"), kOk);
+}
+
+TEST_F(SpaceTest, BlocksThatACloneHasTrimmedAreNotReservedAgain) {
+  ASSERT_EQ(set_reserved(true), kOk);
+  ASSERT_EQ(write_database(), kOk);
+  const VolumeId clone_id = clone_volume("clone", "database");
+  ASSERT_EQ(zero_range(clone_id, 0, kDatabaseSize - kMiB), kOk);
+  EXPECT_EQ(fill_pool(), kSpaceCapacity - kDatabaseSize - kMiB);
+  cluster_.get_controller(0).kill();
+  ASSERT_EQ(zero_range(filler_id_, 0, kMiB), kOk);
+  EXPECT_EQ(fill_pool(), kMiB);
+
+  // A snapshot shares all of the blocks again.
+  EXPECT_EQ(create_snapshot("first"), kNoSpace);
+  ASSERT_EQ(zero_range(filler_id_, kMiB, kDatabaseSize), kOk);
+  ASSERT_EQ(create_snapshot("first"), kOk);
+  EXPECT_EQ(fill_pool(), kMiB);
+  EXPECT_EQ(write_database(), kOk);
+  EXPECT_EQ(fill_pool(), 0);
+}
+
+TEST_F(SpaceTest, HolesOfTrimmedClonesCannotFillTheDisks) {
+  constexpr uint64_t kStride = 256 * kKiB;
+  constexpr uint64_t kSparseSize = kSpaceCapacity * 2 / 3 / kBlockSize * kStride;
+  ASSERT_EQ(set_reserved(true), kOk);
+  for (uint64_t offset = 0; offset < kSparseSize; offset += kStride) {
+    ASSERT_EQ(write_range(filler_id_, offset, kBlockSize), kOk);
+  }
+  ErrorCode code = kOk;
+  int clone_count = 0;
+  while (code == kOk && ++clone_count < 200) {
+    code = zero_range(clone_volume(fmt::format("clone{}", clone_count), "filler"), 0, kSparseSize);
+  }
+  ASSERT_EQ(code, kNoSpace);
+  for (int round = 0; round < 8; ++round) ASSERT_EQ(write_database(), kOk);
+  for (int index = 1; index < clone_count; ++index) {
+    ASSERT_EQ(delete_volume(fmt::format("clone{}", index)), kOk);
+  }
+  run_for(std::chrono::seconds(10));
+  EXPECT_EQ(zero_range(query_volume(fmt::format("clone{}", clone_count)).id(), 0, kSparseSize),
+            kOk);
 }
 
 TEST_F(SpaceTest, ReservationsCannotExceedTheFreeSpace) {

@@ -209,6 +209,7 @@ void LogStoreFixture::expect_model_sharing() {
     position = counts.next_position;
   }
   constexpr uint64_t kSharingBlockCount = 200;
+  constexpr VolumeId kMaxMeasuredVolumeId = 16;  // Each one takes a scan of its family.
   for (const auto& [volume_id, values] : volumes_) {
     uint64_t exclusive_count = 0;
     std::vector expected(kSharingBlockCount, BlockSharing::kHole);
@@ -219,7 +220,19 @@ void LogStoreFixture::expect_model_sharing() {
       expected[block_index] = is_exclusive ? BlockSharing::kExclusive : BlockSharing::kShared;
     }
     EXPECT_EQ(exclusive_counts[volume_id], exclusive_count) << "volume " << volume_id;
-    EXPECT_LE(store_->get_volume_private_bytes(volume_id), exclusive_count * kBlockSize);
+    EXPECT_LE(store_->get_volume_private_bytes(volume_id, std::nullopt),
+              exclusive_count * kBlockSize);
+    if (volume_id <= kMaxMeasuredVolumeId) {
+      uint64_t shared_bytes = 0;
+      for (std::optional<uint64_t> first_block = 0; first_block;) {
+        const auto part =
+            bed_.run_task(store_->count_shared_blocks(volume_id, *first_block)).value();
+        shared_bytes += part.block_count * kBlockSize;
+        first_block = part.next_block;
+      }
+      EXPECT_EQ(store_->get_volume_private_bytes(volume_id, shared_bytes),
+                exclusive_count * kBlockSize);
+    }
     EXPECT_EQ(bed_.run_task(store_->find_block_sharing({volume_id, 0, kSharingBlockCount})),
               expected);
   }
