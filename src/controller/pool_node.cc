@@ -28,7 +28,7 @@ class Services {
         memory_budget_(
             runtime, options.memory_budget_bytes,
             Logger(options.pool.get_pool().name, events_.get()).make_event_logger("memory")),
-        router_(runtime, options.pool, *targets_, memory_budget_,
+        router_(runtime, options.pool, options.controller_index, *targets_, memory_budget_,
                 {.on_reply =
                      [this](const RequestContext& context, bool is_error) {
                        const TimePoint now = runtime_.get_time();

@@ -62,4 +62,21 @@ std::vector<uint64_t> AnonymousConnections::select_expired(CountsByAddress exemp
   return expired_ids;
 }
 
+std::vector<uint64_t> AnonymousConnections::select_unread(
+    absl::FunctionRef<uint64_t(uint64_t)> get_output_bytes) {
+  std::priority_queue<std::pair<uint64_t /*bytes*/, uint64_t /*id*/>> outputs;
+  output_bytes_ = 0;
+  for (const auto& [id, connection] : connections_) {
+    const uint64_t bytes = get_output_bytes(id);
+    outputs.emplace(bytes, id);
+    output_bytes_ += bytes;
+  }
+  std::vector<uint64_t> unread_ids;
+  for (; output_bytes_ > kMaxOutputBytes / 2; outputs.pop()) {
+    output_bytes_ -= outputs.top().first;
+    unread_ids.push_back(outputs.top().second);
+  }
+  return unread_ids;
+}
+
 }  // namespace pairstore

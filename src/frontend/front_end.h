@@ -14,6 +14,8 @@ struct ProtocolTraits {
   std::string_view name;
   // A host that cannot reach the owner is served through the owner's partner.
   bool has_relay = false;
+  // Of a protocol whose logins the pool records, and otherwise empty. See proto::StockLogins.
+  std::string_view instance_name;
   // The time within which a host with default settings restores a path that works again.
   Duration reconnect_timeout{};
   // For how long such a host tries to restore a lost path.
@@ -30,7 +32,8 @@ struct HostPath {
   uint64_t boot_id = 0;  // The WriterIdentity::boot_id of a stock host.
   // The host may not have added it to its multipath device yet, or may not have reinstated it.
   bool is_probing = false;
-  // The same with a longer timeout, which applies only if one of the host's paths is_checked.
+  // The same with a longer timeout or none, which applies only if one of the host's paths
+  // is_checked.
   bool awaits_path_checks = false;
   bool is_checked = false;  // The host's multipath software checks it regularly.
 
@@ -65,6 +68,11 @@ class FrontEnd {
   virtual bool try_clear_task_sets(const TaskSetRequest& /*request*/, Callback<> /*on_complete*/) {
     return false;
   }
+  // True if a session of this front end holds a RESERVE(6) of the volume.
+  [[nodiscard]] virtual bool is_unit_reserved(VolumeId /*volume_id*/) const { return false; }
+  // An operator's command is about to be answered. No waiting request of a connection that it has
+  // revoked may start afterwards. Called while the pool sends that reply.
+  virtual void apply_revocations() {}
   // reason is empty unless this controller knows that the pool is offline.
   virtual void handle_offline_reason(const std::string& /*reason*/) {}
 };

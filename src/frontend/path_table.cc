@@ -64,6 +64,8 @@ std::vector<PathTable::ClientKey> PathTable::update_paths(std::vector<ProtocolPa
     rebuild_clients(has_partner_failed);
     state_version_.reset();
   }
+  // Only the owner can record a logout, so it must not expire before an owner has heard of it.
+  if (partner == nullptr) postpone_logout_expiry();
   if (remove_outdated_disconnects() || has_local_change) encode_local_paths();
   if (state != nullptr) update_host_names(*state);
   return remove_departed_clients();
@@ -95,6 +97,38 @@ void PathTable::record_disconnect(const ProtocolTraits& traits, const HostPath& 
       clock_.get_time() + traits.reconnect_timeout;
 }
 
+void PathTable::cancel_disconnect(const ProtocolTraits& traits, CredentialId credential_id) {
+  if (disconnect_expiry_times_.erase(ClientKey{traits.name, credential_id, 0}) > 0) {
+    local_paths_.clear();  // The next update encodes the paths again.
+  }
+}
+
+absl::btree_map<PathTable::LoginKey, PathTable::LoginMasks> PathTable::list_logins(
+    size_t controller_index) const {
+  const uint32_t local_mask = 1U << controller_index;
+  const uint32_t partner_mask = 1U << (1 - controller_index);
+  absl::btree_map<LoginKey, LoginMasks> logins;
+  for (const auto& [key, client] : clients_) {
+    if (client.traits.instance_name.empty()) continue;
+    logins[{std::get<1>(key), client.traits.instance_name}].login_mask =
+        (client.paths.is_direct ? local_mask : 0) |
+        (client.paths.reaches_partner ? partner_mask : 0);
+  }
+  const auto add_logout = [&](std::string_view protocol, CredentialId credential_id,
+                              uint32_t mask) {
+    const std::string_view instance_name = get_instance_name(protocol);
+    if (!instance_name.empty()) logins[{credential_id, instance_name}].logout_mask |= mask;
+  };
+  for (const auto& [key, expiry_time] : disconnect_expiry_times_) {
+    add_logout(std::get<0>(key), std::get<1>(key), local_mask);
+  }
+  for (const std::string& encoded_entry : partner_disconnects_) {
+    const auto entry = parse_message<proto::HostPathList::Path>(view_as_bytes(encoded_entry));
+    if (entry) add_logout(entry->protocol(), resolve_alias(entry->credential_id()), partner_mask);
+  }
+  return logins;
+}
+
 std::vector<PathTable::ClientKey> PathTable::take_arrived_clients() {
   std::vector<ClientKey> keys;
   for (auto& [key, client] : clients_) {
@@ -103,6 +137,16 @@ std::vector<PathTable::ClientKey> PathTable::take_arrived_clients() {
     }
   }
   return keys;
+}
+
+void PathTable::postpone_logout_expiry() {
+  for (const ProtocolPaths& protocol : local_paths_) {
+    for (auto& [key, expiry_time] : disconnect_expiry_times_) {
+      if (!protocol.traits.instance_name.empty() && std::get<0>(key) == protocol.traits.name) {
+        expiry_time = clock_.get_time() + protocol.traits.reconnect_timeout;
+      }
+    }
+  }
 }
 
 // Returns true if it has removed any.
@@ -179,12 +223,20 @@ PathTable::Client* PathTable::add_partner_client(const proto::HostPathList::Path
   const auto protocol = std::ranges::find_if(
       local_paths_, [&entry](const auto& other) { return other.traits.name == entry.protocol(); });
   if (protocol == local_paths_.end()) return nullptr;
-  const auto alias = credentials_by_alias_.find(entry.credential_id());
-  const CredentialId credential_id =
-      alias == credentials_by_alias_.end() ? entry.credential_id() : alias->second;
-  return &add_client(protocol->traits, {.credential_id = credential_id,
+  return &add_client(protocol->traits, {.credential_id = resolve_alias(entry.credential_id()),
                                         .client_id = entry.client_id(),
                                         .volume_id = entry.volume_id()});
+}
+
+CredentialId PathTable::resolve_alias(CredentialId credential_id) const {
+  const auto alias = credentials_by_alias_.find(credential_id);
+  return alias == credentials_by_alias_.end() ? credential_id : alias->second;
+}
+
+std::string_view PathTable::get_instance_name(std::string_view protocol) const {
+  const auto entry = std::ranges::find_if(
+      local_paths_, [protocol](const auto& other) { return other.traits.name == protocol; });
+  return entry == local_paths_.end() ? "" : entry->traits.instance_name;
 }
 
 void PathTable::rebuild_clients(bool has_partner_failed) {

@@ -35,6 +35,12 @@ struct ClientPaths {
 class PathTable {
  public:
   using ClientKey = std::tuple<std::string_view /*protocol*/, CredentialId, ClientId>;
+  using LoginKey = std::pair<CredentialId, std::string_view /*instance_name*/>;
+  // Of controllers. A path that is lost or unknown is in neither.
+  struct LoginMasks {
+    uint32_t login_mask = 0;
+    uint32_t logout_mask = 0;
+  };
 
   explicit PathTable(const Clock& clock) : clock_(clock) {}
 
@@ -43,6 +49,10 @@ class PathTable {
   std::vector<ClientKey> update_paths(std::vector<ProtocolPaths> local_paths,
                                       const proto::PeerStatus* partner, const PoolState* state);
   void record_disconnect(const ProtocolTraits& traits, const HostPath& path);
+  // The host has connected to this controller again, however briefly.
+  void cancel_disconnect(const ProtocolTraits& traits, CredentialId credential_id);
+  // Covers the protocols with an instance_name. controller_index is this controller's.
+  [[nodiscard]] absl::btree_map<LoginKey, LoginMasks> list_logins(size_t controller_index) const;
   // Returns the clients that have reached only the partner so far, each of them once.
   std::vector<ClientKey> take_arrived_clients();
 
@@ -90,11 +100,14 @@ class PathTable {
   };
 
   Client& add_client(const ProtocolTraits& traits, const HostPath& path);
+  void postpone_logout_expiry();
   bool remove_outdated_disconnects();
   void encode_local_paths();
   void add_local_paths();
   void add_partner_paths();
   Client* add_partner_client(const proto::HostPathList::Path& entry);
+  [[nodiscard]] CredentialId resolve_alias(CredentialId credential_id) const;
+  [[nodiscard]] std::string_view get_instance_name(std::string_view protocol) const;
   void rebuild_clients(bool has_partner_failed);
   std::vector<ClientKey> remove_departed_clients();
   void update_host_names(const PoolState& state);

@@ -10,6 +10,7 @@
 #include "frontend/memory_budget.h"
 #include "pool/requests/request_payload.h"
 #include "protocol/feature_level.h"
+#include "protocol/writer_identity.h"
 
 namespace pairstore {
 
@@ -97,6 +98,13 @@ class PoolPort {
 
   // True if the partner has a path with the credential_id and boot_id of this one.
   [[nodiscard]] virtual bool has_partner_path(const HostPath& path) const = 0;
+  // True on the partner if the initiator is another boot than a writer of one of its host's volumes
+  // that is connected to the owner. Its path would be taken for that writer's.
+  [[nodiscard]] virtual bool is_clone_of_writer(CredentialId credential_id,
+                                                const WriterIdentity& identity,
+                                                std::string_view peer_address) const = 0;
+  // Only for a protocol with a ProtocolTraits::instance_name, and not while the pool sends a reply.
+  virtual void report_login(const FrontEnd& front_end, CredentialId credential_id) = 0;
   // The host has closed path on purpose, and will not try to restore it.
   virtual void report_disconnect(const FrontEnd& front_end, const HostPath& path) = 0;
 };

@@ -1,6 +1,7 @@
 #include "frontend/request_router.h"
 
 #include "frontend/refusal_audit.h"
+#include "protocol/frame.h"
 
 namespace pairstore {
 
@@ -37,6 +38,10 @@ class RequestRouter::Channel final : public RequestChannel {
       clear_task_sets(request, payload.get_bytes());
       return false;
     }
+    if (const Status status = check_unit_reservation(request, payload.get_bytes()); !status) {
+      on_reply_(request, forward_error(status), 0);
+      return false;
+    }
     MemoryBudget& budget = router_.budget_;
     const uint64_t bytes = get_request_bytes(request);
     const bool is_from_stock_host = host_kind_ == HostKind::kStock;
@@ -71,6 +76,27 @@ class RequestRouter::Channel final : public RequestChannel {
   }
 
  private:
+  // Applies RESERVE(6) to the requests of NVMe hosts, and to those that the standby has relayed.
+  // The owner's SCSI port checks its own.
+  [[nodiscard]] Status check_unit_reservation(const HostRequest& request, ByteSpan payload) const {
+    const bool is_reservation_request = is_persistent_reservation_request(request.opcode);
+    const bool is_checked = host_kind_ == HostKind::kStock
+                                ? request.flags == kNvmeInitiatorId
+                                : is_reservation_request && principal_.is_administrator();
+    if (!is_checked) return {};
+    VolumeId volume_id = request.volume_id;
+    if (is_reservation_request) {
+      const auto command = parse_message<proto::PersistentReservationCommand>(payload);
+      volume_id = command ? command->volume_id() : 0;
+    }
+    for (const FrontEnd* front_end : router_.front_ends_) {
+      if (!front_end->is_unit_reserved(volume_id)) continue;
+      return make_error(ErrorCode::kReservationConflict, "volume ID {} has a RESERVE(6)",
+                        volume_id);
+    }
+    return {};
+  }
+
   void clear_task_sets(const HostRequest& request, ByteSpan payload) {
     if (!principal_.is_administrator()) {
       on_reply_(request,
@@ -101,10 +127,11 @@ class RequestRouter::Channel final : public RequestChannel {
   bool has_cancelled_ = false;
 };
 
-RequestRouter::RequestRouter(Clock& clock, const PoolLocator& pool, TargetDirectory& targets,
-                             MemoryBudget& budget, Callbacks callbacks)
+RequestRouter::RequestRouter(Clock& clock, const PoolLocator& pool, size_t controller_index,
+                             TargetDirectory& targets, MemoryBudget& budget, Callbacks callbacks)
     : clock_(clock),
       pool_(pool),
+      controller_index_(controller_index),
       targets_(targets),
       budget_(budget),
       callbacks_(std::move(callbacks)),
@@ -113,6 +140,7 @@ RequestRouter::RequestRouter(Clock& clock, const PoolLocator& pool, TargetDirect
         publish_target_uuid();
         update_isolation();
         update_paths();
+        record_logins();
         deliver_events();
       }) {}
 
@@ -135,6 +163,22 @@ void RequestRouter::update_paths() {
       &FrontEnd::handle_host_departure);
   if (is_serving())
     notify_front_ends(paths_.take_arrived_clients(), &FrontEnd::handle_host_arrival);
+}
+
+void RequestRouter::report_login(const FrontEnd& front_end, CredentialId credential_id) {
+  paths_.cancel_disconnect(front_end.get_traits(), credential_id);
+  if (is_serving()) {
+    server_->update_stock_logins(credential_id, std::string(front_end.get_traits().instance_name),
+                                 1U << controller_index_, /*logout_mask=*/0);
+  }
+}
+
+void RequestRouter::record_logins() {
+  if (!is_serving()) return;
+  for (const auto& [key, masks] : paths_.list_logins(controller_index_)) {
+    server_->update_stock_logins(key.first, std::string(key.second), masks.login_mask,
+                                 masks.logout_mask);
+  }
 }
 
 void RequestRouter::update_isolation() {
@@ -207,6 +251,26 @@ bool RequestRouter::has_write_access(CredentialId credential_id, ClientId client
          !access.get_claims().list_other_boots(*volume, writer).empty();
 }
 
+bool RequestRouter::is_clone_of_writer(CredentialId credential_id, const WriterIdentity& identity,
+                                       std::string_view peer_address) const {
+  if (is_owner() || state_ == nullptr || paths_.has_partner_path(credential_id, identity.boot_id)) {
+    return false;
+  }
+  const AccessControl& access = state_->get_access();
+  for (const Volume& volume : access.select_mapped_volumes(credential_id, "")) {
+    for (const auto& [holder, writer] : access.get_claims().get_claim(volume.id()).writers) {
+      // The machine name of a stock writer is its protocol.
+      if (holder.machine_name == identity.machine_name &&
+          paths_.has_partner_path(credential_id, holder.boot_id) &&
+          compare_writers(holder, writer.peer_address, identity, peer_address) ==
+              WriterMatch::kOtherBoot) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 bool RequestRouter::has_registrations(VolumeId volume_id) const {
   if (state_ == nullptr) return false;
   const PersistentReservationTable& table = state_->get_access().get_persistent_reservations();
@@ -249,6 +313,9 @@ void RequestRouter::send_reply(const RequestContext& context, const Result<ByteS
   if (result || (result.error().code != ErrorCode::kCancelled &&
                  result.error().code != ErrorCode::kDeferred)) {
     callbacks_.on_reply(context, /*is_error=*/!result);
+  }
+  if (context.request.opcode == HostOpcode::kCommand && !context.is_from_stock_host) {
+    for (FrontEnd* front_end : front_ends_) front_end->apply_revocations();
   }
   const auto entry = channels_.find(context.connection_id);
   if (entry != channels_.end()) entry->second->deliver_reply(context, result, committed_lsn);

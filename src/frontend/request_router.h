@@ -22,8 +22,8 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
     std::function<const proto::MailboxRecord&()> get_record;
   };
 
-  RequestRouter(Clock& clock, const PoolLocator& pool, TargetDirectory& targets,
-                MemoryBudget& budget, Callbacks callbacks);
+  RequestRouter(Clock& clock, const PoolLocator& pool, size_t controller_index,
+                TargetDirectory& targets, MemoryBudget& budget, Callbacks callbacks);
 
   void add_front_end(FrontEnd& front_end) { front_ends_.push_back(&front_end); }
   // Call before the pool is destroyed while it is served. It tells the front ends nothing.
@@ -67,6 +67,9 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   [[nodiscard]] bool has_partner_path(const HostPath& path) const override {
     return paths_.has_partner_path(path.credential_id, path.boot_id);
   }
+  [[nodiscard]] bool is_clone_of_writer(CredentialId credential_id, const WriterIdentity& identity,
+                                        std::string_view peer_address) const override;
+  void report_login(const FrontEnd& front_end, CredentialId credential_id) override;
   void report_disconnect(const FrontEnd& front_end, const HostPath& path) override {
     paths_.record_disconnect(front_end.get_traits(), path);
   }
@@ -84,9 +87,11 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
 
   void publish_target_uuid();
   void update_isolation();
+  void record_logins();
 
   const Clock& clock_;
   PoolLocator pool_;
+  size_t controller_index_;
   TargetDirectory& targets_;
   MemoryBudget& budget_;
   bool is_target_uuid_stored_ = false;

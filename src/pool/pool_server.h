@@ -39,6 +39,12 @@ class PoolServer {
   // The committed position or the confirmed check ID has advanced.
   void handle_replication_progress();
 
+  // See HostSessions.
+  void update_stock_logins(CredentialId credential_id, const std::string& instance_name,
+                           uint32_t login_mask, uint32_t logout_mask) {
+    sessions_.update_stock_logins(credential_id, instance_name, login_mask, logout_mask);
+  }
+
   void request_checkpoint() { checkpointer_.request_checkpoint(); }
   // JournalRing::get_usable_bytes() has grown without a checkpoint.
   void handle_journal_space() { scheduler_.schedule_retry(); }

@@ -35,6 +35,8 @@ struct PersistentReservationEvent {
   proto::Registrant registrant;
   Kind kind;
   bool aborts_commands = false;
+  // No earlier write of the registrant's initiator may apply, on any of its paths.
+  bool aborts_writes = false;
 };
 
 inline bool is_held_by_all_registrants(proto::PersistentReservation::Type type) {

@@ -5,6 +5,7 @@ from faults.network import Subnet
 from faults.portal_host import start_iscsi_portal_host
 from faults.portal_pair import start_portal_pair
 from harness.guest_kernel import LINUX_6_12
+from harness.waiting import wait_until
 
 
 def test_initiator_resumes_on_an_owner_that_was_isolated(unstarted_cluster, tmp_path):
@@ -19,7 +20,8 @@ def test_initiator_resumes_on_an_owner_that_was_isolated(unstarted_cluster, tmp_
         host.wait_for_progress()
         for subnet in Subnet:  # The portals have a third subnet.
             pair.network.partition([OWNER], [name for name in MACHINES if name != OWNER], subnet)
-        host.wait_for_device("data", "faulty faulty")
+        wait_until(lambda: host.guest.run("multipathd show paths raw format %T").split()
+                   == ["faulty", "faulty"], "the host has left both paths", 120)
         pair.network.heal()
         host.verify_load()
         assert "error, dev dm-" not in host.guest.read_console()

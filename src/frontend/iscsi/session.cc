@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kPingInterval = std::chrono::seconds(2);
 constexpr Duration kActivityTimeout = std::chrono::seconds(10);
 constexpr Duration kSilenceTimeout = std::chrono::minutes(2);
+// open-iscsi scans a new session at once, but never one that it has recovered. So it would miss the
+// LUNs that were mapped in between.
+constexpr Duration kScanTimeout = std::chrono::seconds(1);
 constexpr uint32_t kMaxImmediateRequestCount = 16;
 constexpr size_t kMaxPartnerRequestCount = 16;   // Each has its own connection.
 constexpr uint8_t kImmediateCommandFlag = 0x01;  // Of scsi::Command::transport_flags.
@@ -90,7 +93,11 @@ Session::~Session() {
 
 void Session::set_volumes(const SharedMappedVolumes& volumes) {
   if (std::exchange(volumes_, volumes) == volumes || !nexus_.set_volumes(*volumes)) return;
-  // A unit attention reaches only a host that sends a command to one of its remaining LUNs.
+  request_scan();
+}
+
+// A unit attention reaches only a host that sends a command to one of its remaining LUNs.
+void Session::request_scan() {
   const scsi::Response event = scsi::make_sense_response(scsi::SenseCode::kReportedLunsChanged);
   connection_.send_status(
       {.opcode_field = Opcode::kAsyncMessage, .flags = kFinalFlag, .task_tag = kReservedTag},
@@ -102,7 +109,12 @@ void Session::handle_pool_session_change() {
   nexus_.schedule_tasks();
 }
 
-void Session::handle_tick() {
+void Session::handle_tick(Duration interval) {
+  age_.add_tick(interval);
+  if (age_.has_exceeded(kScanTimeout) && !nexus_.has_reported_luns() &&
+      !std::exchange(has_requested_scan_, true)) {
+    request_scan();
+  }
   if (connection_.has_been_silent(kPingInterval)) send_ping();
   if (connection_.has_been_silent(kSilenceTimeout)) connection_.close("the host does not answer");
 }
@@ -365,6 +377,7 @@ void Session::start_request(const HostRequest& request, RequestPayload payload,
   }
   auto command = parse_message<proto::PersistentReservationCommand>(payload.get_bytes()).value();
   command.set_credential_id(host_.principal.credential_id);
+  command.set_peer_address(host_.peer_address);
   relay_request(request.opcode, view_as_bytes(command.SerializeAsString()), std::move(on_reply));
 }
 

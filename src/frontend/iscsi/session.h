@@ -22,7 +22,7 @@ class Session final : private TaskHandler, private scsi::Transport {
   void set_volumes(const SharedMappedVolumes& volumes);
   // Host::can_submit() has changed.
   void handle_pool_session_change();
-  void handle_tick();
+  void handle_tick(Duration interval);
   // Executes a request that the host has sent to the partner. on_complete is not called if the
   // session ends first.
   void execute_relayed_request(const TaskSetRequest& request, Callback<> on_complete);
@@ -76,6 +76,7 @@ class Session final : private TaskHandler, private scsi::Transport {
   // Returns true if the session had any such command.
   bool abort_commands(absl::FunctionRef<bool(const scsi::Command&)> is_aborted,
                       const scsi::AbortToken& token);
+  void request_scan();
   void send_ping();
   // True if start_request() can send the request to the pool, here or on the partner.
   [[nodiscard]] bool can_start(const HostRequest& request) const;
@@ -94,6 +95,8 @@ class Session final : private TaskHandler, private scsi::Transport {
   std::list<std::optional<PartnerRequest>> partner_requests_;
   std::optional<Probe> status_probe_;
   std::optional<Probe> ping_probe_;
+  InactivityTimer age_;
+  bool has_requested_scan_ = false;
   uint32_t ping_count_ = 0;
   uint32_t immediate_request_count_ = 0;
 };

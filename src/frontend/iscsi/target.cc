@@ -11,6 +11,7 @@ constexpr size_t kMaxSessionCountPerHost = 32;
 constexpr Duration kRefusalEventInterval = std::chrono::minutes(1);
 // open-iscsi logs in again every 2 s, for ever. Its attempt on a silent portal takes 15 s.
 constexpr ProtocolTraits kIscsiTraits{.name = "iscsi",
+                                      .instance_name = kIscsiInstanceName,
                                       .reconnect_timeout = std::chrono::seconds(15),
                                       .path_loss_timeout = std::chrono::minutes(10)};
 
@@ -178,6 +179,13 @@ LoginStatus Target::admit_session(uint64_t peer_id, const SessionIdentity& ident
   Peer& peer = peers_.at(peer_id);
   const std::string address =
       record.allows_multiple_addresses() ? "" : peer.connection->get_peer_host();
+  // An initiator states nothing that tells it from its clone, so only the address can.
+  WriterIdentity writer =
+      make_stock_identity(record.name(), kIscsiInstanceName, address, portal_.controller_index);
+  writer.machine_name = kIscsiTraits.name;
+  if (portal_.port.is_clone_of_writer(record.credential_id(), writer, address)) {
+    return LoginStatus::kServiceUnavailable;
+  }
   if (const auto entry = hosts_.find(record.credential_id());
       entry != hosts_.end() && !replace_sessions(entry->second, identity, address)) {
     return LoginStatus::kServiceUnavailable;
@@ -197,10 +205,8 @@ LoginStatus Target::admit_session(uint64_t peer_id, const SessionIdentity& ident
   peer.session->set_volumes(host_view->volumes);
   if (is_new) {
     host.allows_multiple_addresses = record.allows_multiple_addresses();
-    // An initiator states nothing that tells it from its clone, so only the address can.
-    host.identity =
-        make_stock_identity(record.name(), kIscsiInstanceName, address, portal_.controller_index);
-    host.identity.machine_name = kIscsiTraits.name;
+    host.identity = std::move(writer);
+    portal_.port.report_login(*this, record.credential_id());
     open_pool_session(host);
   }
   return LoginStatus::kSuccess;
@@ -260,6 +266,10 @@ void Target::handle_logout(const Host& host) {
 
 void Target::update_view() {
   portal_.port.deliver_events();
+  apply_view();
+}
+
+void Target::apply_view() {
   if (peers_.empty()) return;  // Building a view takes time in proportion to the mappings.
   const std::shared_ptr<const AccessView>& view = portal_.port.get_access_view();
   if (view == view_) return;
@@ -273,6 +283,9 @@ void Target::update_view() {
         session->set_volumes(current->volumes);
       } else {
         session->get_connection().close("the host was removed, or its credential has changed");
+        if (host.pool_session) {
+          host.pool_session->cancel_requests(session->get_connection().get_account());
+        }
       }
     }
   }
@@ -289,7 +302,10 @@ void Target::handle_tick() {
   for (const auto& [credential_id, host] : hosts_) {
     for (Session* session : host.sessions) {
       session->get_connection().add_tick(kTargetTickInterval);
-      session->handle_tick();
+      session->handle_tick(kTargetTickInterval);
+    }
+    if (portal_.port.is_clone_of_writer(credential_id, host.identity, host.peer_address)) {
+      close_sessions(host, "another machine with its IQN writes through the owner");
     }
     if (!host.pool_session || !is_host_active(host)) continue;
     host.pool_session->postpone_expiry();

@@ -27,6 +27,10 @@ class Target final : public FrontEnd {
     port_.handle_persistent_reservation_event(event);
   }
   bool try_clear_task_sets(const TaskSetRequest& request, Callback<> on_complete) override;
+  [[nodiscard]] bool is_unit_reserved(VolumeId volume_id) const override {
+    return port_.has_effective_holder(volume_id);
+  }
+  void apply_revocations() override { apply_view(); }
 
  private:
   struct Peer {
@@ -45,6 +49,8 @@ class Target final : public FrontEnd {
   void handle_logout(const Host& host);
 
   void update_view();
+  // The part of update_view() that is allowed while the pool sends a reply to another front end.
+  void apply_view();
   void handle_tick();
 
   Portal portal_;

@@ -355,10 +355,7 @@ bool Association::has_valid_credential(const Queue& queue) const {
 void Association::handle_reservation_event(const PersistentReservationEvent& event) {
   const uint32_t namespace_id = get_namespace_id(event.volume_id, subsystem_.id_offset);
   admin_.report_reservation_event(namespace_id, event.kind);
-  if (event.kind != PersistentReservationEvent::Kind::kRegistrationPreempted ||
-      (!event.aborts_commands && may_write(namespace_id))) {
-    return;
-  }
+  if (!event.aborts_writes) return;
   for (const auto& [queue_id, queue] : io_queues_) {
     queue->connection->abort_incomplete_writes(namespace_id);
   }
@@ -373,6 +370,10 @@ void Association::handle_tick(Duration interval) {
   if (admin_.get_ana_state() == AnaState::kNonOptimized &&
       ana_state_age_.has_exceeded(kRedirectionPeriod)) {
     update_ana_state();
+  }
+  if (host_ && subsystem_.port.is_clone_of_writer(host_->credential_id, *initiator_.identity,
+                                                  initiator_.peer_address)) {
+    close("another machine with its NQN writes through the owner");
   }
   if (!session_) return;
   session_->postpone_expiry();
@@ -399,6 +400,7 @@ void Association::close(std::string_view reason) {
     subsystem_.logger.log_info("closed the association of host {}: {}", host_->name, reason);
   }
   admin_queue_.connection->close();
+  if (session_) session_->cancel_requests();
   for (const auto& [queue_id, queue] : std::exchange(io_queues_, {})) queue->connection->close();
   subsystem_.cleanup_timer->start(Duration::zero());
 }

@@ -60,7 +60,7 @@ class Association {
   // Requires an attached I/O queue. See FusedCommands.
   void handle_fused_commands(Queue& queue, const Command& compare, const Command& write,
                              ByteSpan data);
-  // No waiting command of the queue is executed afterwards. Not while the pool sends a reply.
+  // No waiting command of the queue is executed afterwards. Not while the session gets a reply.
   void close_io_queue(Queue& queue);
 
   void handle_serving_start() { update_ana_state(); }

@@ -31,6 +31,10 @@ Association* AssociationTable::create_association(const HostView* host, const Co
                                              initiator.peer_address, controller_index_);
     if (refuse_second_machine(get_host_identity(*host), initiator, admin_queue.peer_address))
       return nullptr;
+    if (subsystem_.port.is_clone_of_writer(host->record.credential_id(), *initiator.identity,
+                                           initiator.peer_address)) {
+      return nullptr;
+    }
   }
   const std::optional<uint16_t> controller_id = allocate_controller_id();
   if (!controller_id) return nullptr;

@@ -49,6 +49,7 @@ class QueueConnection final : private StreamHandler {
   [[nodiscard]] std::optional<uint64_t> get_tls_credential_id() const {
     return stream_->get_key_id();
   }
+  [[nodiscard]] uint64_t get_output_bytes() const { return stream_->get_queued_bytes(); }
   MemoryAccount& get_account() { return account_; }
 
  private:

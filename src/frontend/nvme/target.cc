@@ -13,6 +13,7 @@ constexpr size_t kMaxConnectionCount = 65536;
 constexpr const char* kInvalidTlsKeyReason = "the TLS key is not valid for this host";
 // Linux's default reconnect delay is 10 s, and its default controller loss timeout 600 s.
 constexpr ProtocolTraits kTraits{.name = "nvme",
+                                 .instance_name = kStockInstanceName,
                                  .reconnect_timeout = std::chrono::seconds(15),
                                  .path_loss_timeout = std::chrono::minutes(10)};
 
@@ -192,12 +193,23 @@ void Target::pass_command(Queue& queue, const Command& command, ByteSpan data) {
   const bool was_enabled = association.is_enabled();
   const bool was_shut_down = association.is_shut_down();
   association.handle_command(queue, command, data);
+  if (!association.get_host()) limit_anonymous_output(queue.connection->get_output_bytes());
   // Not at Connect, because a delayed Connect of an abandoned association gets no further.
   if (!was_enabled && association.is_enabled()) associations_.handle_enable(association);
   if (const auto& host = association.get_host();
       host && !was_shut_down && association.is_shut_down() &&
       !associations_.has_live_path(host->credential_id)) {
     subsystem_.port.report_disconnect(*this, {.credential_id = host->credential_id});
+  }
+}
+
+void Target::limit_anonymous_output(uint64_t added_bytes) {
+  if (!anonymous_connections_.add_output(added_bytes)) return;
+  const auto get_output_bytes = [this](uint64_t id) {
+    return queues_.at(id).connection->get_output_bytes();
+  };
+  for (const uint64_t id : anonymous_connections_.select_unread(get_output_bytes)) {
+    close_queue(queues_.at(id), "unauthenticated connections have too many unread replies");
   }
 }
 
@@ -372,6 +384,10 @@ void Target::destroy_closed_connections() {
 
 void Target::update_view() {
   subsystem_.port.deliver_events();
+  apply_view();
+}
+
+void Target::apply_view() {
   if (queues_.empty()) return;  // Building a view takes time in proportion to the mappings.
   const std::shared_ptr<const AccessView>& view = subsystem_.port.get_access_view();
   if (view.get() == (subsystem_.hosts ? subsystem_.hosts->get_view() : nullptr)) return;

@@ -25,6 +25,7 @@ class Target final : public FrontEnd {
   void handle_host_arrival(CredentialId credential_id) override;
   void handle_host_departure(CredentialId credential_id) override;
   void handle_persistent_reservation_event(const PersistentReservationEvent& event) override;
+  void apply_revocations() override { apply_view(); }
 
  private:
   // Exists only to tell the pool that a host without an association here has arrived or left. Each
@@ -41,6 +42,7 @@ class Target final : public FrontEnd {
                              ByteSpan data);
   void pass_command(Queue& queue, const Command& command, ByteSpan data);
   void complete_setup_command(Queue& queue, const Command& command, const Response& response);
+  void limit_anonymous_output(uint64_t added_bytes);
   void update_attachment(Queue& queue);
   void handle_authentication_command(Queue& queue, const Command& command, ByteSpan data);
   void complete_authentication_job(AuthenticationWorker::Job& job);
@@ -56,6 +58,8 @@ class Target final : public FrontEnd {
   void close_queue(Queue& queue, std::string_view reason);
   void destroy_closed_connections();
   void update_view();
+  // The part of update_view() that is allowed while the pool sends a reply to another front end.
+  void apply_view();
   void open_notification_session(CredentialId credential_id, bool is_departure);
   void close_notification_sessions();
   void handle_tick();

@@ -59,7 +59,7 @@ Nexus::~Nexus() {
 bool Nexus::set_volumes(const MappedVolumes& volumes) {
   auto former_units = std::exchange(units_, {});
   size_t kept_count = 0;
-  checked_unit_count_ = 0;
+  checked_unit_count_ = addressed_unit_count_ = 0;
   for (const auto& [volume_id, volume] : volumes) {
     if (!volume.lun) continue;
     LogicalUnit& unit = units_[*volume.lun];
@@ -71,6 +71,7 @@ bool Nexus::set_volumes(const MappedVolumes& volumes) {
     ++kept_count;
     unit = std::move(former->second);
     if (unit.probe.is_checked()) ++checked_unit_count_;
+    if (unit.is_addressed) ++addressed_unit_count_;
     if (unit.volume.size_bytes != volume.size_bytes) {
       queue_unit_attention(unit, SenseCode::kCapacityChanged);
     }
@@ -103,7 +104,9 @@ bool Nexus::has_running_probe(Duration timeout) const {
 }
 
 void Nexus::update_probe(LogicalUnit& unit, const CommandType& type) {
-  if (unit.volume_id == 0) return;
+  has_reported_luns_ |= type.execute == report_luns;
+  if (unit.volume_id == 0 || type.execute == report_luns) return;
+  if (!std::exchange(unit.is_addressed, true)) ++addressed_unit_count_;
   const Clock& clock = port_.get_options().clock;
   if (type.execute == read_capacity) unit.probe.record_scan(clock.get_time());
   // A check fails during a transition, and Linux's kernel then polls with the same command.
@@ -239,6 +242,19 @@ void Nexus::abort_task_sets(const VolumeIds& volume_ids, const AbortToken& token
   }
   abort_tasks([&](const Task& task) { return volume_ids.contains(task.get_volume_id()); }, token,
               /*is_reported=*/true);
+}
+
+void Nexus::abort_writes(VolumeId volume_id) {
+  const auto is_selected = [this, volume_id](const Command& command) {
+    const CommandType* type = find_command_type(command.cdb);
+    return type != nullptr && type->access == CommandAccess::kWrite &&
+           get_unit(command.lun_field).volume_id == volume_id;
+  };
+  for (Command* command : transport_.list_incomplete_commands()) {
+    command->is_aborted |= is_selected(*command);
+  }
+  abort_tasks([&](const Task& task) { return is_selected(task.get_command()); },
+              create_abort_token(), /*is_reported=*/true);
 }
 
 void Nexus::await_aborted_tasks(const AbortToken& token, Callback<> on_complete) {

@@ -67,6 +67,8 @@ class Nexus {
                    bool is_reported = false);
   // Aborts and reports all commands of the volumes, including those that still await their data.
   void abort_task_sets(const VolumeIds& volume_ids, const AbortToken& token);
+  // The same for only the writes of one volume.
+  void abort_writes(VolumeId volume_id);
   // Calls on_complete from the event loop, once the caller has dropped token and no task of any
   // nexus that was aborted with it can have a further effect.
   void await_aborted_tasks(const AbortToken& token, Callback<> on_complete);
@@ -74,7 +76,11 @@ class Nexus {
   // See PathProbe and HostPath.
   void start_probes();
   [[nodiscard]] bool is_probing() const { return has_running_probe(PathProbe::kTimeout); }
-  [[nodiscard]] bool awaits_path_checks() const { return has_running_probe(kMaxProbeDuration); }
+  // Has no timeout while the host has never sent a command to one of the logical units.
+  [[nodiscard]] bool awaits_path_checks() const {
+    return addressed_unit_count_ < units_.size() || has_running_probe(kMaxProbeDuration);
+  }
+  [[nodiscard]] bool has_reported_luns() const { return has_reported_luns_; }
   [[nodiscard]] bool is_checked() const {
     return !units_.empty() && checked_unit_count_ == units_.size();
   }
@@ -122,6 +128,8 @@ class Nexus {
   bool has_volumes_ = false;
   TimePoint probe_start_time_;
   size_t checked_unit_count_ = 0;
+  size_t addressed_unit_count_ = 0;
+  bool has_reported_luns_ = false;
   absl::node_hash_map<uint32_t, Task> tasks_;  // By tag.
   std::deque<Task*> waiting_tasks_;            // In the order of their arrival.
   std::deque<Task*> continuing_tasks_;

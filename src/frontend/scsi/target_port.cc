@@ -1,6 +1,7 @@
 #include "frontend/scsi/target_port.h"
 
 #include "frontend/scsi/nexus.h"
+#include "pool/access/host_table.h"
 
 namespace pairstore::scsi {
 namespace {
@@ -40,12 +41,27 @@ void TargetPort::update_access_state() {
   const bool has_stopped_serving = state_ == AccessState::kOptimized && !is_serving;
   state_ = state;
   is_holding_commands_ = is_holding;
-  if (!is_serving) holders_.clear();
   for (Nexus* nexus : nexuses_) {
+    if (!is_serving) reset_reserved_units(*nexus);
     if (has_stopped_serving) nexus->start_probes();
     if (needs_attention) nexus->add_unit_attention(SenseCode::kAccessStateChanged);
     nexus->schedule_tasks();
   }
+}
+
+// An initiator assumes that its RESERVE(6) lasts until it is told of a reset.
+void TargetPort::reset_reserved_units(Nexus& nexus) {
+  std::erase_if(holders_, [&nexus](const auto& entry) {
+    if (entry.second != &nexus) return false;
+    const VolumeIds volume_ids{entry.first};
+    nexus.add_unit_attention(SenseCode::kLogicalUnitWasReset, &volume_ids);
+    return true;
+  });
+}
+
+bool TargetPort::has_effective_holder(VolumeId volume_id) const {
+  const auto holder = holders_.find(volume_id);
+  return holder != holders_.end() && holder->second->has_write_access(volume_id);
 }
 
 void TargetPort::clear_task_sets(const TaskSetRequest& request, const Nexus& sender,
@@ -58,7 +74,9 @@ void TargetPort::clear_task_sets(const TaskSetRequest& request, const Nexus& sen
     }
   }
   VolumeIds writable_ids = volume_ids;
-  std::erase_if(writable_ids, [&sender](VolumeId id) { return !sender.has_write_access(id); });
+  std::erase_if(writable_ids, [&sender](VolumeId id) {
+    return !sender.has_write_access(id) || !sender.may_write(id);
+  });
   for (Nexus* nexus : nexuses_) {
     const bool is_same_host = nexus->initiator_.credential_id == request.credential_id;
     const VolumeIds& affected_ids = is_same_host ? volume_ids : writable_ids;
@@ -76,6 +94,7 @@ void TargetPort::handle_persistent_reservation_event(const PersistentReservation
   SenseCode code = SenseCode::kRegistrationsPreempted;
   if (event.kind == kReservationReleased) code = SenseCode::kReservationsReleased;
   if (event.kind == kReservationPreempted) code = SenseCode::kReservationsPreempted;
+  if (event.aborts_writes) abort_initiator_writes(event);
   if (event.registrant.target_port_id() != get_id()) return;
   for (Nexus* nexus : nexuses_) {
     if (nexus->get_initiator_port_name() != event.registrant.initiator_port_name()) continue;
@@ -86,10 +105,22 @@ void TargetPort::handle_persistent_reservation_event(const PersistentReservation
   }
 }
 
+// The pool applies the same rule to the writes that have reached it.
+void TargetPort::abort_initiator_writes(const PersistentReservationEvent& event) {
+  const HostTable* hosts = options_.pool.find_hosts();
+  const proto::HostRecord* host =
+      hosts == nullptr ? nullptr : hosts->find_by_name(event.registrant.host_name());
+  for (Nexus* nexus : nexuses_) {
+    if (host != nullptr && nexus->initiator_.credential_id == host->credential_id() &&
+        nexus->initiator_.initiator_id == event.registrant.initiator_id()) {
+      nexus->abort_writes(event.volume_id);
+    }
+  }
+}
+
 bool TargetPort::is_reserved_by_other(VolumeId volume_id, const Nexus& nexus) const {
   const auto holder = holders_.find(volume_id);
-  return holder != holders_.end() && holder->second != &nexus &&
-         holder->second->has_write_access(volume_id);
+  return holder != holders_.end() && holder->second != &nexus && has_effective_holder(volume_id);
 }
 
 void TargetPort::handle_aborted_task_end() {

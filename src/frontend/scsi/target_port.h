@@ -52,6 +52,7 @@ class TargetPort {
   // only while that nexus has write access.
   [[nodiscard]] bool is_reserved_by_other(VolumeId volume_id, const Nexus& nexus) const;
   [[nodiscard]] bool is_reserved(VolumeId volume_id) const { return holders_.contains(volume_id); }
+  [[nodiscard]] bool has_effective_holder(VolumeId volume_id) const;
   void reserve_unit(VolumeId volume_id, const Nexus& nexus) { holders_[volume_id] = &nexus; }
   void release_unit(VolumeId volume_id) { holders_.erase(volume_id); }
 
@@ -59,6 +60,8 @@ class TargetPort {
   friend class Nexus;
 
   void handle_aborted_task_end();
+  void reset_reserved_units(Nexus& nexus);
+  void abort_initiator_writes(const PersistentReservationEvent& event);
 
   Options options_;
   AccessState state_ = AccessState::kTransitioning;

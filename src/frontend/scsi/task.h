@@ -33,6 +33,7 @@ struct LogicalUnit {
   MappedVolume volume;
   std::vector<SenseCode> unit_attentions;  // In the order in which they are reported.
   PathProbe probe;
+  bool is_addressed = false;  // The host has sent it a command other than REPORT LUNS.
 };
 
 // A command from its arrival to its response. Each function that completes the task or submits a

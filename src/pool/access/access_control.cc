@@ -263,18 +263,10 @@ Status AccessControl::check_persistent_reservation(CredentialId credential_id,
                     get_host_name(credential_id));
 }
 
-Status AccessControl::check_reserver(const Volume& volume, const proto::HostRecord& host,
-                                     ClientId client_id) const {
-  const WriterIdentity initiators = make_stock_scope(host.name());
+Status AccessControl::check_reserver(const Volume& volume, const WriterSession& writer) const {
   const VolumeClaim& claim = claims_.get_claim(volume.id());
-  Status status = claim.check_fences(
-      volume,
-      client_id == 0 ? WriterSession{.identity = initiators, .first_client_id = UINT64_MAX}
-                     : get_writer(client_id),
-      /*lifts_fence=*/false);
-  if (!status || !claim.is_held || claim.writers.begin()->first.host_name == host.name()) {
-    return status;
-  }
+  Status status = claim.check_fences(volume, writer, /*lifts_fence=*/false);
+  if (!status || claim.find_other_holder(claims_.get_rules(), writer) == nullptr) return status;
   return make_error(ErrorCode::kReservationConflict,
                     "host '{1}' has the writer claim of volume '{0}'; the hosts of a cluster need "
                     "'pairstore volume share {0}'",
@@ -866,6 +858,11 @@ LunSet AccessControl::collect_used_luns(const std::string& host_name) const {
   return luns;
 }
 
+size_t AccessControl::count_retired_luns(const std::string& host_name) const {
+  const auto allocator = lun_allocators_.find(host_name);
+  return allocator == lun_allocators_.end() ? 0 : allocator->second.get_retired_count();
+}
+
 void AccessControl::retire_lost_luns(uint64_t loss_count) {
   for (auto& [host_name, allocator] : lun_allocators_) {
     allocator.record_data_losses(loss_count, collect_used_luns(host_name));
@@ -888,7 +885,10 @@ void AccessControl::remove_mapping(VolumeId volume_id, const std::string& host_n
   }
   const MappingOptions& options = mapping.mapped();
   const auto allocator = lun_allocators_.find(host_name);
-  if (options.lun && allocator != lun_allocators_.end() && may_reconnect_(host_name)) {
+  if (!options.lun || allocator == lun_allocators_.end()) return;
+  if (has_login_(host_name)) {
+    allocator->second.retire_lun(*options.lun);
+  } else if (may_reconnect_(host_name)) {
     allocator->second.record_stale_lun(*options.lun, options.is_read_only,
                                        count_host_mappings(host_name));
   }

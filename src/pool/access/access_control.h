@@ -27,11 +27,17 @@ struct MappingOptions {
 class AccessControl {
  public:
   // may_reconnect tells whether a stock host has connected, and has not shut down in order since.
+  // has_login tells whether proto::StockLogins has a controller for its iSCSI sessions.
   AccessControl(
       const VolumeCatalog& catalog, HostSessionTable& sessions,
       std::function<bool(const std::string& /*host_name*/)> may_reconnect =
-          [](const std::string& /*host_name*/) { return true; })
-      : catalog_(catalog), sessions_(sessions), may_reconnect_(std::move(may_reconnect)) {}
+          [](const std::string& /*host_name*/) { return true; },
+      std::function<bool(const std::string& /*host_name*/)> has_login =
+          [](const std::string& /*host_name*/) { return false; })
+      : catalog_(catalog),
+        sessions_(sessions),
+        may_reconnect_(std::move(may_reconnect)),
+        has_login_(std::move(has_login)) {}
 
   // Requires that the catalog has been loaded.
   Status load(const proto::PoolMetadata& metadata);
@@ -50,6 +56,7 @@ class AccessControl {
   [[nodiscard]] size_t get_mapping_count() const { return mapping_count_; }
   [[nodiscard]] std::optional<uint16_t> find_lun(CredentialId credential_id,
                                                  VolumeId volume_id) const;
+  [[nodiscard]] size_t count_retired_luns(const std::string& host_name) const;
   [[nodiscard]] bool has_mapping(VolumeId volume_id, const std::string& host_name) const;
   // Returns an empty name for an unknown or revoked credential.
   [[nodiscard]] std::string_view get_host_name(CredentialId credential_id) const;
@@ -92,10 +99,9 @@ class AccessControl {
   [[nodiscard]] Status check_persistent_reservation(CredentialId credential_id,
                                                     InitiatorId initiator_id, VolumeId volume_id,
                                                     bool is_write) const;
-  // Fails if a fence or another host's claim keeps the stock host from writing, so that it must not
-  // exclude those that may. client_id is that of its session, or 0.
-  [[nodiscard]] Status check_reserver(const Volume& volume, const proto::HostRecord& host,
-                                      ClientId client_id) const;
+  // Fails if a fence or another writer's claim keeps the stock host from writing, so that it must
+  // not exclude those that may.
+  [[nodiscard]] Status check_reserver(const Volume& volume, const WriterSession& writer) const;
   // Fails if a connected stock host has the volume, because it cannot follow it to another pool.
   [[nodiscard]] Status check_movable(const Volume& volume) const;
   // Checks a client against the last access state of a volume that has moved, whose new pool does
@@ -198,6 +204,7 @@ class AccessControl {
   const VolumeCatalog& catalog_;
   HostSessionTable& sessions_;
   std::function<bool(const std::string&)> may_reconnect_;
+  std::function<bool(const std::string&)> has_login_;
   HostTable hosts_;
   VolumePages pages_;
   ViewVersions view_versions_;

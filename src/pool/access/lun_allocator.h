@@ -10,7 +10,8 @@ namespace pairstore {
 
 // Windows scans only the LUNs below this.
 inline constexpr uint16_t kPreferredLunCount = 255;
-// The assumed maximum of one host's mappings in the records that a data loss discards.
+// The maximum of one host's mappings in the records that a data loss discards. A further mapping
+// waits for a checkpoint.
 inline constexpr uint16_t kSkippedLunsPerDataLoss = 64;
 
 using LunSet = std::bitset<kMaxVolumeCount>;
@@ -27,16 +28,19 @@ class LunAllocator {
 
   // Adds a free LUN, if any, to used_luns and returns it.
   std::optional<uint16_t> allocate_lun(LunSet& used_luns);
-  // For a LUN whose device the host may still have. mapping_count excludes that LUN.
+  // For a LUN whose device the host may still have.
+  void retire_lun(uint16_t lun);
+  // The same for a host without a recorded login, as below feature level 4. It spares most
+  // read-only LUNs. mapping_count excludes that LUN.
   void record_stale_lun(uint16_t lun, bool is_read_only, size_t mapping_count);
   // Retires the LUNs that the discarded records may have issued.
   void record_data_losses(uint64_t loss_count, LunSet used_luns);
   // Call when the host has logged out, which removes its devices.
   void release_retired_luns();
 
- private:
-  void retire_lun(uint16_t lun);
+  [[nodiscard]] size_t get_retired_count() const { return retired_luns_.size(); }
 
+ private:
   uint16_t next_lun_;
   std::vector<uint16_t> retired_luns_;  // The oldest is first.
   LunSet retired_set_;

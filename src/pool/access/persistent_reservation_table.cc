@@ -38,9 +38,28 @@ void PersistentReservationTable::apply_change(VolumeId volume_id,
                                               PersistentReservationChange change) {
   if (change.reservation.change_count() == 0) return;
   reservations_[volume_id] = std::move(change.reservation);
+  for (PersistentReservationEvent& event : change.events) {
+    event.aborts_writes = must_abort_writes(event);
+  }
   event_count_ += change.events.size();
   std::ranges::move(change.events, std::back_inserter(events_));
   while (events_.size() > kMaxEventCount) events_.pop_front();
+}
+
+bool PersistentReservationTable::must_abort_writes(const PersistentReservationEvent& event) const {
+  if (event.kind != PersistentReservationEvent::Kind::kRegistrationPreempted) return false;
+  proto::HostRecord host;
+  host.set_name(event.registrant.host_name());
+  host.set_registration_id(event.registrant.host_registration_id());
+  const InitiatorId initiator_id = event.registrant.initiator_id();
+  // An initiator that preempts its own key moves the reservation between its paths.
+  const bool is_registered = std::ranges::any_of(
+      get_reservation(event.volume_id).registrations(), [&](const auto& registration) {
+        return registration.registrant().host_name() == host.name() &&
+               registration.registrant().initiator_id() == initiator_id;
+      });
+  return (event.aborts_commands && !is_registered) ||
+         !admits_initiator(event.volume_id, &host, initiator_id, /*is_write=*/true);
 }
 
 }  // namespace pairstore

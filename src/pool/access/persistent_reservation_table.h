@@ -30,6 +30,9 @@ class PersistentReservationTable {
   void remove_all_volumes() { reservations_.clear(); }
 
  private:
+  // Requires that the event's change has been applied.
+  [[nodiscard]] bool must_abort_writes(const PersistentReservationEvent& event) const;
+
   absl::flat_hash_map<VolumeId, proto::PersistentReservation> reservations_;
   std::deque<PersistentReservationEvent> events_;
   uint64_t event_count_ = 0;

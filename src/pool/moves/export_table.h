@@ -19,6 +19,7 @@ class ExportTable {
 
   [[nodiscard]] const std::list<proto::MoveExport>& get_exports() const { return exports_; }
   [[nodiscard]] PinnedHosts& get_pinned_hosts() { return pinned_hosts_; }
+  [[nodiscard]] const PinnedHosts& get_pinned_hosts() const { return pinned_hosts_; }
   // Returns the argument of the last record_rollback(), or 0.
   [[nodiscard]] uint64_t get_data_generation() const { return data_generation_; }
   [[nodiscard]] const proto::MoveExport* find_export(uint64_t move_id) const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "pool/access/access_control.h"
@@ -16,9 +17,11 @@ class PinnedHosts {
   void load(const proto::PoolMetadata& metadata);
   void save(proto::MoveState& state) const;
 
-  [[nodiscard]] bool is_pinned(const std::string& host_name) const {
-    return host_names_.contains(host_name);
-  }
+  [[nodiscard]] bool is_pinned(const std::string& host_name) const;
+  // See proto::StockLogins. Always 0 below feature level 4.
+  [[nodiscard]] uint32_t get_login_mask(const std::string& host_name,
+                                        const std::string& instance_name) const;
+  void set_login_mask(const proto::StockLogins& logins);
   void set_pinned(CredentialId credential_id, bool is_pinned);
   // For a state that may lack connections: pins every host that can be a stock host.
   void pin_all_hosts();
@@ -28,6 +31,8 @@ class PinnedHosts {
  private:
   const AccessControl& access_;
   std::set<std::string> host_names_;
+  // By host name and instance name. None is 0.
+  std::map<std::pair<std::string, std::string>, uint32_t> login_masks_;
 };
 
 }  // namespace pairstore

@@ -120,6 +120,24 @@ void HostSessions::record_activity(ClientId client_id) {
   sessions_.record_activity(client_id, session_time_);
 }
 
+void HostSessions::update_stock_logins(CredentialId credential_id, const std::string& instance_name,
+                                       uint32_t login_mask, uint32_t logout_mask) {
+  const std::string host_name(state_.get_access().get_host_name(credential_id));
+  const uint32_t former_mask =
+      state_.get_exports().get_pinned_hosts().get_login_mask(host_name, instance_name);
+  const uint32_t mask = (former_mask & ~logout_mask) | login_mask;
+  if (mask == former_mask || host_name.empty() || is_paused_ ||
+      !writer_.has_feature_level(kFourthFeatureLevel)) {
+    return;
+  }
+  proto::JournalCommand command;
+  command.mutable_stock_logins()->set_host_name(host_name);
+  command.mutable_stock_logins()->set_instance_name(instance_name);
+  command.mutable_stock_logins()->set_controller_mask(mask);
+  if (!writer_.has_space(2 * command.ByteSizeLong())) return;
+  PAIRSTORE_CHECK(writer_.append_command({}, command));
+}
+
 void HostSessions::expire_inactive_sessions() {
   bindings_.remove_ended_sessions();
   const auto client_ids = sessions_.list_inactive_sessions(

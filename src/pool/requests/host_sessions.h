@@ -21,6 +21,9 @@ class HostSessions {
   [[nodiscard]] ConnectionBindings& get_bindings() { return bindings_; }
   // Postpones the expiry of the session.
   void record_activity(ClientId client_id);
+  // Journals a change of proto::StockLogins. Does nothing while that is impossible, so repeat it.
+  void update_stock_logins(CredentialId credential_id, const std::string& instance_name,
+                           uint32_t login_mask, uint32_t logout_mask);
   // While paused, no session expires.
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }

@@ -41,7 +41,15 @@ size_t count_incoming_mappings(const PoolState& state) {
 
 // An NVMe controller announces a limit of namespaces, by which its host sizes a buffer.
 Status check_host_limit(const PoolState& state, const std::string& host_name) {
-  if (state.get_access().count_host_mappings(host_name) < kMaxVolumeCount) return {};
+  const size_t mapping_count = state.get_access().count_host_mappings(host_name);
+  const size_t retired_count = state.get_access().count_retired_luns(host_name);
+  if (mapping_count + retired_count < kMaxVolumeCount) return {};
+  if (mapping_count < kMaxVolumeCount) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "host '{}' has no free LUN in the pool, because {} are retired; log it out "
+                      "of both portals",
+                      host_name, retired_count);
+  }
   return make_error(
       ErrorCode::kLimitExceeded,
       "host '{}' has its limit of {} mapped volumes and snapshots in one pool; unmap some",

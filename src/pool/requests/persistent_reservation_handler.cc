@@ -3,6 +3,7 @@
 #include "base/audit.h"
 #include "base/test_hooks.h"
 #include "protocol/frame.h"
+#include "protocol/host_rules.h"
 
 namespace pairstore {
 namespace {
@@ -12,6 +13,15 @@ bool may_affect_other_hosts(const proto::PersistentReservationCommand& command) 
   return command.action() != proto::PersistentReservationCommand::RELEASE &&
          (command.action() != proto::PersistentReservationCommand::REGISTER ||
           command.action_key() != 0);
+}
+
+// A standby of an earlier release states no address.
+WriterIdentity get_relayed_sender(const proto::PersistentReservationCommand& command,
+                                  const std::string& host_name) {
+  if (!command.has_peer_address()) return make_stock_scope(host_name);
+  const size_t controller_index = command.sender().target_port_id() == 1 ? 0 : 1;
+  return make_stock_identity(host_name, kIscsiInstanceName, command.peer_address(),
+                             controller_index);
 }
 
 std::string describe_reservation_command(const proto::PersistentReservationCommand& command,
@@ -93,10 +103,16 @@ Result<proto::PersistentReservationCommand> PersistentReservationHandler::author
       volume ? access.check_mapping(credential_id, volume_id, is_change) : forward_error(volume);
   if (status) status = access.check_stock_request(credential_id, volume_id, is_change);
   if (status && is_change && may_affect_other_hosts(*command)) {
-    status = access.check_reserver(**volume, *host,
-                                   context.is_from_stock_host ? context.request.client_id : 0);
+    const WriterIdentity relayed_sender = get_relayed_sender(*command, host->name());
+    status = access.check_reserver(**volume,
+                                   context.is_from_stock_host
+                                       ? access.get_writer(context.request.client_id)
+                                       : WriterSession{.identity = relayed_sender,
+                                                       .first_client_id = UINT64_MAX,
+                                                       .peer_address = command->peer_address()});
   }
   if (!status) return forward_error(status);
+  command->clear_peer_address();
   command->mutable_sender()->set_host_name(host->name());
   command->mutable_sender()->set_host_registration_id(host->registration_id());
   return std::move(*command);
@@ -104,16 +120,19 @@ Result<proto::PersistentReservationCommand> PersistentReservationHandler::author
 
 Status PersistentReservationHandler::change_reservation(
     const proto::PersistentReservationCommand& command) {
-  const proto::PersistentReservation& reservation =
-      state_.get_access().get_persistent_reservations().get_reservation(command.volume_id());
+  const PersistentReservationTable& table = state_.get_access().get_persistent_reservations();
+  const proto::PersistentReservation& reservation = table.get_reservation(command.volume_id());
   const auto change = compute_reservation_change(reservation, command);
   if (!change) return forward_error(change);
   if (change->reservation.change_count() == reservation.change_count()) return {};
   proto::JournalCommand record;
   *record.mutable_persistent_reservation() = command;
+  const uint64_t first_event_number = table.get_event_count();
   if (Status status = writer_.append_command({}, record); !status) return status;
   remove_obsolete_preemptions();
-  for (const PersistentReservationEvent& event : change->events) record_preemption(event);
+  for (const PersistentReservationEvent& event : table.list_events(first_event_number)) {
+    record_preemption(event);
+  }
   record_audit_event({.pool_name = pool_.get_pool().name,
                       .user_name = command.sender().host_name(),
                       .action = describe_reservation_command(
@@ -131,23 +150,11 @@ void PersistentReservationHandler::remove_obsolete_preemptions() {
 }
 
 void PersistentReservationHandler::record_preemption(const PersistentReservationEvent& event) {
-  const AccessControl& access = state_.get_access();
-  const proto::HostRecord* host = access.get_hosts().find_by_name(event.registrant.host_name());
-  if (event.kind != PersistentReservationEvent::Kind::kRegistrationPreempted || host == nullptr) {
-    return;
-  }
-  const PersistentReservationTable& table = access.get_persistent_reservations();
-  const InitiatorId initiator_id = event.registrant.initiator_id();
-  // An initiator that preempts its own key moves the reservation between its paths.
-  const bool is_registered = std::ranges::any_of(
-      table.get_reservation(event.volume_id).registrations(), [&](const auto& registration) {
-        return registration.registrant().host_name() == host->name() &&
-               registration.registrant().initiator_id() == initiator_id;
-      });
-  if ((event.aborts_commands && !is_registered) ||
-      !table.admits_initiator(event.volume_id, host, initiator_id, /*is_write=*/true)) {
-    preemption_times_[{event.volume_id, host->credential_id(), initiator_id}] = clock_.get_time();
-  }
+  const proto::HostRecord* host =
+      state_.get_access().get_hosts().find_by_name(event.registrant.host_name());
+  if (!event.aborts_writes || host == nullptr) return;
+  preemption_times_[{event.volume_id, host->credential_id(), event.registrant.initiator_id()}] =
+      clock_.get_time();
 }
 
 }  // namespace pairstore

@@ -5,6 +5,7 @@
 #include "pool/access/access_changes.h"
 #include "pool/requests/mapping_limit.h"
 #include "protocol/frame.h"
+#include "protocol/principal.h"
 
 namespace pairstore {
 namespace {
@@ -105,7 +106,7 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context, Byte
     return AdmissionResult::kFlowMustWait;
   }
   if (volume && request.opcode == HostOpcode::kCompareAndWrite) {
-    if (const auto result = compare_range(context, **volume, payload.first(request.length))) {
+    if (const auto result = compare_range(context, **volume, payload)) {
       return *result;
     }
     payload = payload.last(request.length);
@@ -137,16 +138,57 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context, Byte
 }
 
 std::optional<AdmissionResult> WritePath::compare_range(const RequestContext& context,
-                                                        const Volume& volume,
-                                                        ByteSpan expected_data) {
-  const auto outcome = comparisons_.compare_range(context, volume, expected_data);
+                                                        const Volume& volume, ByteSpan payload) {
+  auto outcome = comparisons_.compare_range(context, volume, payload.first(context.request.length));
   if (!outcome) return AdmissionResult::kFlowMustWait;
-  if (*outcome && !**outcome) return std::nullopt;
+  proto::JournalCommand command;
+  *command.mutable_applied_comparison() = describe_comparison(context, volume, payload);
+  const proto::AppliedComparison& comparison = command.applied_comparison();
+  const proto::AppliedComparison* original = state_.get_comparisons().find_equal(comparison);
+  const bool is_of_session = original != nullptr && original->client_id() == comparison.client_id();
+  if (*outcome && !**outcome) {
+    // The request returns here if it must wait for space.
+    const bool is_recorded =
+        is_of_session && original->sequence_number() == comparison.sequence_number();
+    if (!is_recorded && writer_.has_feature_level(kFourthFeatureLevel)) {
+      PAIRSTORE_CHECK(writer_.append_command({}, command));
+      if (!has_journal_space(context, payload)) {
+        return AdmissionResult::kPoolMustWait;
+      }
+    }
+    return std::nullopt;
+  }
+  if (*outcome && original != nullptr && !is_of_session) {
+    outcome = make_error(ErrorCode::kAlreadyExists,
+                         "session {} has applied an equal compare-and-write at offset {}, so this "
+                         "one may be its retry",
+                         original->client_id(), comparison.offset());
+  }
   comparisons_.unlock_range(context);
   replies_.send_read_reply(
       context, *outcome ? Result<ByteSpan>(view_struct_bytes(***outcome)) : forward_error(*outcome),
       ring_.get_head().offset);
   return AdmissionResult::kAdmitted;
+}
+
+proto::AppliedComparison WritePath::describe_comparison(const RequestContext& context,
+                                                        const Volume& volume,
+                                                        ByteSpan payload) const {
+  const HostRequest& request = context.request;
+  // The journal of an encrypted pool must not have a digest of plaintext.
+  Bytes ciphertext(payload.size());
+  cipher_.encrypt_sectors(volume.lineage_id(), request.offset, payload, ciphertext);
+  const Bytes digest = compute_hmac_sha256("compare and write", ciphertext);
+  ByteSpan digest_bytes = digest;
+  proto::AppliedComparison comparison;
+  comparison.set_credential_id(context.credential_id);
+  comparison.set_volume_id(request.volume_id);
+  comparison.set_offset(request.offset);
+  comparison.set_digest(consume_struct<uint64_t>(digest_bytes).value());
+  comparison.set_client_id(request.client_id);
+  comparison.set_sequence_number(
+      make_record_header(state_, request, RecordType::kWrite).sequence_number);
+  return comparison;
 }
 
 AdmissionResult WritePath::try_execute_command(const RequestContext& context, ByteSpan payload) {
@@ -164,6 +206,12 @@ AdmissionResult WritePath::try_execute_command(const RequestContext& context, By
   if (status) status = check_mapping_limit(state_, pool_.get_pool(), *host_command);
   if (status && !writer_.has_generation_for(*host_command)) {
     record_probe("command.waits_for_generation");
+    return AdmissionResult::kFlowMustWait;
+  }
+  // A data loss must not discard more LUNs of a host than LunAllocator then retires.
+  if (status && state_.count_recent_mappings(host_command->access().map_volume().host().name()) >=
+                    kSkippedLunsPerDataLoss) {
+    if (state_.get_generations().size() == 1) writer_.seal_generation();
     return AdmissionResult::kFlowMustWait;
   }
   const auto space = status

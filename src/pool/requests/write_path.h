@@ -47,7 +47,10 @@ class WritePath {
   AdmissionResult try_execute_write(const RequestContext& context, ByteSpan payload);
   // Returns a result unless the range of the kCompareAndWrite has expected_data.
   std::optional<AdmissionResult> compare_range(const RequestContext& context, const Volume& volume,
-                                               ByteSpan expected_data);
+                                               ByteSpan payload);
+  [[nodiscard]] proto::AppliedComparison describe_comparison(const RequestContext& context,
+                                                             const Volume& volume,
+                                                             ByteSpan payload) const;
   AdmissionResult try_execute_command(const RequestContext& context, ByteSpan payload);
   [[nodiscard]] Status check_feature_level(const proto::Command& command) const;
   // Journals the limit that follows from the pool's capacity, so that a replay applies the same.

@@ -42,7 +42,7 @@ std::vector<SharedBytes> EncodedMetadata::list_parts() const {
   for (const SharedPageList& pages : {volume_pages, access_pages, request_pages}) {
     if (pages) parts.insert(parts.end(), pages->begin(), pages->end());
   }
-  for (const SharedBytes* part : {&hosts, &moves, &manager_records, &other_fields}) {
+  for (const SharedBytes* part : {&hosts, &moves, &manager_records, &comparisons, &other_fields}) {
     if (!part->empty()) parts.push_back(*part);
   }
   return parts;
@@ -59,6 +59,7 @@ Task<Status> PoolState::load_checkpoint(SharedBytes metadata, YieldFunction yiel
   exports_.load(*message);
   imports_.load(*message);
   manager_records_.load(*message);
+  comparisons_.load(*message);
   applied_requests_.load(*message);
   generations_.clear();
   generations_.push_back({.begin_offset = ring_.get_tail().offset});
@@ -67,6 +68,7 @@ Task<Status> PoolState::load_checkpoint(SharedBytes metadata, YieldFunction yiel
   allocation_bytes_ = 0;
   read_barrier_offset_ = pool_barrier_offset_ = 0;
   volume_barrier_offsets_.clear();
+  recent_mappings_.clear();
   ++metadata_version_;
   while (!access_.encode_pages(kEncodedAccessPagesPerStep)) co_await yield();
   while (!other_catalog.release_volumes(kReleasedVolumesPerStep)) co_await yield();
@@ -99,6 +101,8 @@ bool PoolState::release_checkpoint(const JournalPosition& checkpoint) {
   ring_.truncate_prefix(checkpoint);
   absl::erase_if(volume_barrier_offsets_,
                  [&checkpoint](const auto& entry) { return entry.second <= checkpoint.offset; });
+  std::erase_if(recent_mappings_,
+                [&checkpoint](const auto& entry) { return entry.first <= checkpoint.offset; });
   while (generations_.front().begin_offset < ring_.get_tail().offset) {
     allocation_bytes_ -= generations_.front().allocation_bytes;
     generations_.pop_front();
@@ -109,6 +113,11 @@ bool PoolState::release_checkpoint(const JournalPosition& checkpoint) {
 uint64_t PoolState::get_read_barrier_offset(VolumeId volume_id) const {
   const auto entry = volume_barrier_offsets_.find(volume_id);
   return std::max(pool_barrier_offset_, entry == volume_barrier_offsets_.end() ? 0 : entry->second);
+}
+
+size_t PoolState::count_recent_mappings(const std::string& host_name) const {
+  return std::ranges::count_if(recent_mappings_,
+                               [&](const auto& entry) { return entry.second == host_name; });
 }
 
 bool PoolState::is_volume_operation(const proto::Command& command) const {
@@ -142,6 +151,10 @@ Status PoolState::apply_block_record(const JournalRecord& record) {
     return make_malformed_record_error(record);
   }
   access_.record_write(header.client_id, header.volume_id);
+  if (!comparisons_.is_empty() && sessions_.check_session(header.client_id)) {
+    may_have_changed_tables_ |=
+        comparisons_.record_write(sessions_.get_owner(header.client_id).credential_id, header);
+  }
   JournalGeneration& generation = generations_.back();
   const uint64_t first_sector = header.volume_offset / kSectorSize;
   const uint64_t sector_count = header.length / kSectorSize;
@@ -170,6 +183,10 @@ Status PoolState::apply_command(const JournalRecord& record) {
       if (digest != 0 && applied_requests_.contains_digest(digest)) return {};
       Status status = apply_host_command(host_command, record.header);
       if (status && digest != 0) applied_requests_.add_digest(digest);
+      if (const proto::HostRecord& host = host_command.access().map_volume().host();
+          status && !host.iqns().empty()) {
+        recent_mappings_.emplace_back(record.end.offset, host.name());
+      }
       // The operation stands even if the table is full.
       if (status && host_command.has_success_record()) {
         std::ignore = manager_records_.put_record(host_command.success_record());
@@ -190,6 +207,13 @@ Status PoolState::apply_command(const JournalRecord& record) {
     case proto::JournalCommand::kPersistentReservation:
       volume_barrier_offsets_[command->persistent_reservation().volume_id()] = read_barrier_offset_;
       return access_.change_persistent_reservation(command->persistent_reservation());
+    case proto::JournalCommand::kAppliedComparison:
+      comparisons_.add_comparison(command->applied_comparison());
+      return {};
+    case proto::JournalCommand::kStockLogins:
+      exports_.get_pinned_hosts().set_login_mask(command->stock_logins());
+      release_retired_luns(command->stock_logins().host_name());
+      return {};
     case proto::JournalCommand::kMaxEntryCount:
       catalog_.set_max_entry_count(std::max<size_t>(command->max_entry_count(), kMaxVolumeCount));
       return {};
@@ -246,7 +270,7 @@ Status PoolState::apply_host_command(const proto::Command& command, const Record
       if (command.close_session().is_final() && sessions_.check_session(client_id)) {
         const CredentialId credential_id = sessions_.get_owner(client_id).credential_id;
         exports_.get_pinned_hosts().set_pinned(credential_id, false);
-        access_.release_retired_luns(credential_id);
+        release_retired_luns(std::string(access_.get_host_name(credential_id)));
       }
       close_session(client_id, command.close_session().keeps_claims());
       return {};
@@ -342,6 +366,17 @@ Status PoolState::add_operations(const VolumeCatalog::Operations& operations) {
   return {};
 }
 
+bool PoolState::has_iscsi_login(const std::string& host_name) const {
+  return exports_.get_pinned_hosts().get_login_mask(host_name, kIscsiInstanceName) != 0;
+}
+
+void PoolState::release_retired_luns(const std::string& host_name) {
+  const proto::HostRecord* host = access_.get_hosts().find_by_name(host_name);
+  if (host != nullptr && !has_iscsi_login(host_name)) {
+    access_.release_retired_luns(host->credential_id());
+  }
+}
+
 void PoolState::close_session(ClientId client_id, bool keeps_claims) {
   sessions_.close_session(client_id);
   access_.end_session(client_id, keeps_claims);
@@ -362,6 +397,11 @@ void PoolState::seal_generation(const JournalPosition& end) {
     });
     encode_part(encoded.manager_records,
                 [this](PoolMetadata& part) { manager_records_.save(part); });
+    comparisons_.remove_comparisons([this](const proto::AppliedComparison& comparison) {
+      return catalog_.find_by_id(comparison.volume_id()) == nullptr ||
+             access_.get_host_name(comparison.credential_id()).empty();
+    });
+    encode_part(encoded.comparisons, [this](PoolMetadata& part) { comparisons_.save(part); });
   }
   encode_part(encoded.other_fields, [this](PoolMetadata& part) {
     part.set_format_version(kMetadataFormatVersion);

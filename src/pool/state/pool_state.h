@@ -6,6 +6,7 @@
 #include "pool/moves/export_table.h"
 #include "pool/moves/import_table.h"
 #include "pool/state/applied_request_table.h"
+#include "pool/state/comparison_history.h"
 #include "pool/state/index_generation.h"
 #include "pool/state/manager_record_table.h"
 #include "pool/state/metadata_parser.h"
@@ -26,6 +27,7 @@ struct EncodedMetadata {
   SharedBytes hosts;             // The rest of the AccessState.
   SharedBytes moves;
   SharedBytes manager_records;
+  SharedBytes comparisons;
   SharedBytes other_fields;  // Mostly the sessions, which change with every write.
 };
 
@@ -74,6 +76,9 @@ class PoolState {
   [[nodiscard]] const AppliedRequestTable& get_applied_requests() const {
     return applied_requests_;
   }
+  [[nodiscard]] const ComparisonHistory& get_comparisons() const { return comparisons_; }
+  // Counts the records since the last checkpoint that map a volume to the host, if it has an IQN.
+  [[nodiscard]] size_t count_recent_mappings(const std::string& host_name) const;
   // Oldest first. The last one is open, and the others are sealed.
   [[nodiscard]] const std::deque<JournalGeneration>& get_generations() const {
     return generations_;
@@ -102,19 +107,26 @@ class PoolState {
   Status delete_snapshots(const proto::Command::SnapshotSet& command);
   Status restore_snapshot(const proto::Command& command);
   Status add_operations(const VolumeCatalog::Operations& operations);
+  [[nodiscard]] bool has_iscsi_login(const std::string& host_name) const;
+  // Does nothing while the host has an iSCSI login.
+  void release_retired_luns(const std::string& host_name);
   void close_session(ClientId client_id, bool keeps_claims);
   void seal_generation(const JournalPosition& end);
 
   JournalRing& ring_;
   VolumeCatalog catalog_;
   HostSessionTable sessions_;
-  AccessControl access_{catalog_, sessions_, [this](const std::string& host_name) {
-                          return exports_.get_pinned_hosts().is_pinned(host_name);
-                        }};
+  AccessControl access_{
+      catalog_, sessions_,
+      [this](const std::string& host_name) {
+        return exports_.get_pinned_hosts().is_pinned(host_name);
+      },
+      [this](const std::string& host_name) { return has_iscsi_login(host_name); }};
   ExportTable exports_{catalog_, access_};
   ImportTable imports_{catalog_, access_};
   ManagerRecordTable manager_records_;
   AppliedRequestTable applied_requests_;
+  ComparisonHistory comparisons_;
   std::deque<JournalGeneration> generations_{1};
   EncodedMetadata checkpoint_metadata_;
   EncodedMetadata sealed_metadata_;      // As of the last boundary.
@@ -124,6 +136,8 @@ class PoolState {
   // Of the records that affect the reads of all volumes, and of the live ones that affect one.
   uint64_t pool_barrier_offset_ = 0;
   absl::flat_hash_map<VolumeId, uint64_t> volume_barrier_offsets_;
+  // The end offset and the host name of each record that count_recent_mappings() counts.
+  std::vector<std::pair<uint64_t, std::string>> recent_mappings_;
   uint64_t metadata_version_ = 0;
 };
 

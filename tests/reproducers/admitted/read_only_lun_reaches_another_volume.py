@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A host never reaches another volume through the device of a former mapping.
 
 Case: no node fails. A host is logged in and reads the volume 'former', mapped read-only at LUN 0,

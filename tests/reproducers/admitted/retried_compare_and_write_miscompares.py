@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A duplicate gets the original's result, and no request is answered wrongly.
 
 Case: one iSCSI host, an unshared volume and no option. A COMPARE AND WRITE changes a lock sector

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A fenced boot registers and reserves through the standby, and blocks the volume's writer.
 
 Promise: a host that a mapping, claim or fence keeps from writing cannot register, reserve or

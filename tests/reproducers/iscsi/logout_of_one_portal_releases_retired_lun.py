@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A logout from one portal releases the retired LUNs, and a stale device then writes another
 volume.
 

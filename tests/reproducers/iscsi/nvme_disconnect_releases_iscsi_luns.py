@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """An NVMe disconnect ends the LUN protection of the same host's iSCSI sessions.
 
 Promise: the LUN of a read-write mapping that ends under a logged-in host is not reissued until the

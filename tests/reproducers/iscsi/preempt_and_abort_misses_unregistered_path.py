@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """PREEMPT AND ABORT does not abort a write that waits for its data on another path.
 
 Promise: all paths of one IQN share its access, and once a preemption has completed, no excluded

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Another host's session on the standby takes a volume from the holder of a RESERVE(6).
 
 Promise: RESERVE(6) excludes other iSCSI sessions, until the session's end, a reset or a takeover.

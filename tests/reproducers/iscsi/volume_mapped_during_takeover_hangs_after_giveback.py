@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A volume that is mapped while one controller is down hangs after the giveback.
 
 Promise: with the files of packaging/multipath/, mappings appear by themselves, no planned operation

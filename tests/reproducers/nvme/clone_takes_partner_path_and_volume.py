@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A partner's restart lets a clone take a running host's path and volume.
 
 The original has both paths and the writer claim. A clone with its NQN, another Host Identifier and

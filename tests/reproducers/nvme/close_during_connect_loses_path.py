@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Closing a connecting association costs Linux that path for minutes.
 
 The owner is cut off briefly, so its partner takes the pool and the host reconnects. The former

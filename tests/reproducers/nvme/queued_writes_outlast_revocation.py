@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Queued NVMe writes start after `host finish-rotation` or `host set-nqn` has returned.
 
 A host's writes wait for the volume's limit. The operator revokes the credential with which the host

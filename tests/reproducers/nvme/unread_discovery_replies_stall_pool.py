@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Unread discovery replies, which need no credential, stop all I/O of a pool.
 
 A client without a credential opens discovery connections at a steady rate. Each requests the

@@ -29,5 +29,24 @@ TEST(AnonymousConnectionsTest, ExemptionAppliesOnlyToItsAddress) {
   EXPECT_THAT(connections.select_evictions({{"other", 1024}}), testing::Not(testing::IsEmpty()));
 }
 
+TEST(AnonymousConnectionsTest, UnreadRepliesAreBoundedByClosingTheLargest) {
+  constexpr uint64_t kReplySize = 256 * kKiB;
+  AnonymousConnections connections;
+  std::map<uint64_t, uint64_t> output_sizes;
+  for (uint64_t id = 0; id < 1000; ++id) {
+    ASSERT_FALSE(connections.add_connection(id, "address"));
+    output_sizes[id] = id == 0 ? kKiB : kReplySize;
+    if (connections.add_output(output_sizes[id])) {
+      for (const uint64_t unread_id : connections.select_unread(
+               [&](uint64_t other_id) { return output_sizes.at(other_id); })) {
+        connections.remove_connection(unread_id);
+        output_sizes.erase(unread_id);
+      }
+    }
+    ASSERT_LE((output_sizes.size() - 1) * kReplySize, AnonymousConnections::kMaxOutputBytes);
+  }
+  EXPECT_TRUE(output_sizes.contains(0));
+}
+
 }  // namespace
 }  // namespace pairstore

@@ -40,7 +40,7 @@ TEST(LunAllocatorTest, ReusesTheOldestRetiredLunOnlyIfNoOtherIsFree) {
   for (const int expected : {300, 7, 3}) EXPECT_EQ(allocator.allocate_lun(used_luns), expected);
 }
 
-TEST_F(IscsiCommandTest, LunOfAWritableMappingIsReusedOnlyAfterALogout) {
+TEST_F(IscsiCommandTest, LunOfAMappingIsReusedOnlyAfterALogout) {
   for (const std::string name : {"unmapped", "deleted", "backup"}) create_volume(name);
   map_volume("unmapped", host_);
   map_volume("deleted", host_);
@@ -60,12 +60,48 @@ TEST_F(IscsiCommandTest, LunOfAWritableMappingIsReusedOnlyAfterALogout) {
   map_volume("backup", host_, /*is_read_only=*/true);
   remap_backup(kPreferredLunCount - 3);
   path_ = log_in();
-  EXPECT_THAT(list_luns(path_), ElementsAre(0, 3));
+  EXPECT_THAT(list_luns(path_), ElementsAre(0, kPreferredLunCount));
 
   ASSERT_TRUE(path_->wait_for_pdu(
       path_->send_request({.opcode_field = Opcode::kLogoutRequest, .flags = kFinalFlag})));
-  remap_backup(kPreferredLunCount - 3);
+  world_.run_for(seconds(1));
+  remap_backup(1);
   EXPECT_THAT(list_luns(log_in()), ElementsAre(0, 1));
+}
+
+TEST_F(IscsiCommandTest, LunIsNotReusedBeforeALogoutFromBothControllers) {
+  const auto log_out = [this](const Path& path) {
+    ASSERT_TRUE(path->wait_for_pdu(
+        path->send_request({.opcode_field = Opcode::kLogoutRequest, .flags = kFinalFlag})));
+    world_.run_for(seconds(1));
+  };
+  const auto rotate_luns = [this] {
+    for (size_t count = 2; count < kPreferredLunCount; ++count) {
+      map_volume("backup", host_);
+      unmap_volume("backup");
+    }
+    map_volume("backup", host_);
+  };
+  for (const std::string name : {"former", "backup"}) create_volume(name);
+  map_volume("former", host_);
+  wait_for_mirror();
+  Path partner = log_in(1);
+  world_.run_for(seconds(1));
+  unmap_volume("former");
+  partner.reset();
+  wait_for_checkpoint();
+  for (size_t index = 0; index < kControllerCount; ++index) cluster_.get_controller(index).kill();
+  for (size_t index = 0; index < kControllerCount; ++index) cluster_.get_controller(index).start();
+  ASSERT_TRUE(cluster_.wait_until_healthy());
+  log_out(log_in(0));
+  rotate_luns();
+  path_ = log_in(0);
+  EXPECT_THAT(list_luns(path_), ElementsAre(0, kPreferredLunCount));
+
+  log_out(path_);
+  log_out(log_in(1));
+  map_volume("former", host_);
+  EXPECT_THAT(list_luns(log_in(0)), ElementsAre(0, 1, kPreferredLunCount));
 }
 
 TEST_F(IscsiCommandTest, LunsArePerHostAndSurviveChangesAndRestarts) {

@@ -107,6 +107,27 @@ TEST_F(IscsiPathProbeTest, AHostThatStopsItsChecksDelaysAHandoverOnlyUntilTheLon
   EXPECT_EQ(get_veto(), "");
 }
 
+TEST_F(IscsiPathProbeTest, AUnitThatTheHostChecksOnlyOnTheOwnerVetoesAHandoverWithoutTimeout) {
+  const Path partner = log_in(1);
+  create_volume("second");
+  map_volume("second", host_);
+  for (const uint16_t lun : {0, 0, 1, 1}) check_path(home_, lun);
+  world_.run_for(2 * kMaxProbeDuration);
+  EXPECT_THAT(get_veto(), names_probing_host());
+  check_path(partner, 1);
+  EXPECT_EQ(get_veto(), "");
+}
+
+TEST_F(IscsiPathProbeTest, OnlyASessionThatListsNoLunsIsAskedToScan) {
+  const Path recovered = log_in(1);
+  list_luns(home_);
+  world_.run_for(seconds(3));
+  EXPECT_FALSE(home_->has_pdu(kReservedTag));
+  EXPECT_EQ(recovered->wait_for_pdu(kReservedTag).value().header.get_opcode(),
+            Opcode::kAsyncMessage);
+  EXPECT_FALSE(recovered->has_pdu(kReservedTag));
+}
+
 TEST_F(IscsiPathProbeTest, AHostThatReachesOnlyThePartnerDoesNotDelayAHandover) {
   const Path partner = log_in(1);
   home_->delay_output();

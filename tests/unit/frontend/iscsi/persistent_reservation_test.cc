@@ -161,6 +161,36 @@ TEST_F(IscsiReservationTest, PreemptAndAbortEndsAWriteThatAwaitsItsData) {
   EXPECT_EQ(read_block_natively(), 'b');
 }
 
+TEST_F(IscsiReservationTest, PreemptionEndsAnExcludedWriteOnAnUnregisteredPath) {
+  ASSERT_EQ(change_state(alpha_[0], kReserve, kRegistrantsOnly, kAlphaKey), StatusCode::kGood);
+  const Path unregistered = log_in(0);
+  CommandRequest write = make_write(0, fill_bytes('a'));
+  write.max_immediate_size = 0;
+  unregistered->set_reading_paused(true);
+  const uint32_t tag = unregistered->submit_command(write);
+  world_.run_for(milliseconds(10));
+  ASSERT_EQ(change_state(beta_[1], kPreempt, kRegistrantsOnly, kBetaKey, kAlphaKey),
+            StatusCode::kGood);
+  ASSERT_EQ(change_state(beta_[1], kRelease, kRegistrantsOnly, kBetaKey), StatusCode::kGood);
+  unregistered->set_reading_paused(false);
+  EXPECT_EQ(wait_for_result(unregistered, tag).status, StatusCode::kTaskAborted);
+  EXPECT_EQ(read_block_natively(), '\0');
+}
+
+TEST_F(IscsiReservationTest, ResetOfAnExcludedHostDoesNotAffectTheHolder) {
+  constexpr uint8_t kLogicalUnitReset = 5;
+  ASSERT_EQ(change_state(alpha_[0], kReserve, kWriteExclusive, kAlphaKey), StatusCode::kGood);
+  ASSERT_TRUE(beta_[0]->wait_for_pdu(beta_[0]->submit_task_request(kLogicalUnitReset)));
+  EXPECT_EQ(test_unit(alpha_[0]), SenseCode::kNone);
+}
+
+TEST_F(IscsiReservationTest, HolderOfAReserve6GetsAResetAtAHandover) {
+  ASSERT_EQ(change_state(alpha_[0], kClear, 0, kAlphaKey), StatusCode::kGood);
+  ASSERT_EQ(execute(alpha_[0], {.cdb = "16"}).status, StatusCode::kGood);
+  hand_over(0);
+  EXPECT_EQ(test_unit(alpha_[0]), SenseCode::kLogicalUnitWasReset);
+}
+
 TEST_F(IscsiReservationTest, RestoreAndDeleteOfAReservedVolumeNeedForce) {
   proto::Command restore;
   restore.mutable_restore_snapshot()->set_name("before");
@@ -241,7 +271,7 @@ TEST_F(IscsiReservationTest, Reserve6AndPersistentReservationsExcludeEachOther) 
   }
   ASSERT_EQ(change_state(alpha_[0], kClear, 0, kAlphaKey), StatusCode::kGood);
   ASSERT_EQ(execute(alpha_[0], {.cdb = "16"}).status, StatusCode::kGood);
-  for (const Path* path : {&alpha_[0], &beta_[0]}) {
+  for (const Path* path : {&alpha_[0], &beta_[0], &beta_[1]}) {
     EXPECT_EQ(change_state(*path, kReplace, 0, 0, 1), StatusCode::kReservationConflict);
   }
 }

@@ -180,7 +180,9 @@ TEST_F(IscsiSharedVolumeTest, AResentCompareAndWriteHasAtMostOneWinner) {
         clear_unit_attentions(partner_paths[index]);
         result = execute(partner_paths[index], make_request(index));
       }
-      if (result.status == StatusCode::kGood) {
+      // A crash can lose the winner's status, and its retry then has an unknown outcome.
+      if (result.status == StatusCode::kGood ||
+          (is_crash && result.sense_code == SenseCode::kInternalFailure)) {
         winners += static_cast<char>('a' + index);
       } else {
         EXPECT_EQ(result.sense_code, SenseCode::kMiscompare);
@@ -189,11 +191,27 @@ TEST_F(IscsiSharedVolumeTest, AResentCompareAndWriteHasAtMostOneWinner) {
     const Bytes data = read_natively(round * kBlockSize, kBlockSize);
     const std::string stored_winner(1, static_cast<char>(data.front()));
     EXPECT_THAT(data, testing::Each(testing::AllOf(data.front(), testing::Ne(std::byte{}))));
-    // A crash can lose the winner's status.
-    if (!is_crash || !winners.empty()) {
-      EXPECT_EQ(winners, stored_winner) << "round " << round;
-    }
+    EXPECT_EQ(winners, stored_winner) << "round " << round;
   }
+}
+
+TEST_F(IscsiSharedVolumeTest, RetryOfAnAppliedCompareAndWriteIsNoMiscompare) {
+  const CommandRequest request = make_compare_and_write(0, fill_bytes('\0'), fill_bytes('a'));
+  const Path original = log_in();
+  ASSERT_EQ(execute(original, request).status, StatusCode::kGood);
+  EXPECT_EQ(execute(original, request).sense_code, SenseCode::kMiscompare);
+  ASSERT_EQ(write_block(log_in_new_host("beta"), 'b'), StatusCode::kGood);
+  wait_for_checkpoint();
+  for (size_t index = 0; index < kControllerCount; ++index) cluster_.get_controller(index).kill();
+  for (size_t index = 0; index < kControllerCount; ++index) cluster_.get_controller(index).start();
+  ASSERT_TRUE(cluster_.wait_until_healthy());
+
+  const Path path = log_in();
+  EXPECT_EQ(execute(path, request).sense_code, SenseCode::kInternalFailure);
+  EXPECT_EQ(execute(path, make_compare_and_write(0, fill_bytes('\0'), fill_bytes('c'))).sense_code,
+            SenseCode::kMiscompare);
+  ASSERT_EQ(write_block(path, 'c'), StatusCode::kGood);
+  EXPECT_EQ(execute(path, request).sense_code, SenseCode::kMiscompare);
 }
 
 }  // namespace

@@ -212,6 +212,21 @@ TEST_F(NvmeAccessTest, BothCredentialsWorkUntilTheirOverlapEnds) {
   EXPECT_FALSE(authenticate(*refused_queue, beta_));
 }
 
+TEST_F(NvmeAccessTest, NoQueuedWriteStartsAfterTheChangeOfItsNqnIsAnswered) {
+  const Path path = connect_path(0);
+  limit_request_rate(100);
+  for (char value = 1; value < 100; ++value) submit_write(path, value);
+  world_.run_for(std::chrono::milliseconds(30));
+  host_.set_nqn(host_.nqn() + "-other");
+  host_.set_version(++host_record_count_);
+  administer(
+      [&](proto::Command& command) { *command.mutable_access()->mutable_put_host() = host_; });
+  const char last_value = read_block_natively();
+  world_.run_for(std::chrono::seconds(2));
+  EXPECT_LT(last_value, 99);
+  EXPECT_EQ(read_block_natively(), last_value);
+}
+
 TEST_F(NvmeAccessTest, AnnouncedQueuesDoNotCountAsUnauthenticated) {
   const Path path = connect_path(0);
   execute_command(*path.admin, make_set_queue_count(kMaxIoQueueCount));

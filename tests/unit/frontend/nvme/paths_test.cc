@@ -75,11 +75,16 @@ TEST_F(HostPathsTest, CloneOnThePartnerDoesNotAlternateWithItsOriginal) {
   world_.run_for(seconds(1));
   ConnectOptions options = make_connect_options(host_);
   options.host_identifier = 1;
+  EXPECT_EQ(execute_command(*open_queue(1), make_connect(options)).status,
+            StatusCode::kControllerBusy);
+  EXPECT_THAT(request_handover(), HasSubstr("'alpha'"));
+  original = {};
+  world_.run_for(seconds(1));
   Path clone = connect_path(1, options);
   world_.run_for(seconds(1));
 
   hand_over(0);
-  acknowledge_event(original, kAnaEvent);
+  original = connect_path(0);
   acknowledge_event(clone, kAnaEvent);
   EXPECT_EQ(write_block(clone, 'b'), StatusCode::kInternalPathError);
   world_.run_for(seconds(11));
