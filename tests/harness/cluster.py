@@ -87,8 +87,10 @@ class Cluster:
         settings: Optional[Mapping[str, object]] = None,
     ) -> "Cluster":
         """Run `dev up` with sizes that suit a test, and by default without journal.sync."""
-        options: list[object] = [] if self.config_path.exists() else ["--set", "journal.sync=false"]
-        options += ["--pool-size", pool_size, "--journal-size", journal_size, *arguments]
+        options = ["--pool-size", pool_size, "--journal-size", journal_size, *arguments]
+        # Release 0.1.0 lacks the setting.
+        if not self.config_path.exists() and "0.1.0" not in self.run("--version").stdout:
+            options = ["--set", "journal.sync=false", *options]
         if self.base_port is not None:
             options += ["--base-port", self.base_port]
         default_settings: JsonObject = {"threads.mode": THREAD_MODE} if THREAD_MODE else {}
