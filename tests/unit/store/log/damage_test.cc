@@ -286,6 +286,26 @@ TEST_P(RandomDamageTest, NothingIsWrongOrLostOnceTheDisksReturn) {
   expect_no_loss();
 }
 
+TEST_P(RandomDamageTest, NothingIsWrongOrLostAfterBadSectorsAndAnAbsentShelf) {
+  run_batches(30);
+  for (int round = 0; round < 3 && !HasFailure(); ++round) {
+    const size_t absent_shelf_index = random_() % kShelfCount;
+    const DiskAddress disk =
+        disks_.list_shelf_disks((absent_shelf_index + 1) % kShelfCount).front();
+    for (const auto& entry : disks_.get_disk_image(disk)) {
+      if (random_() % 4 == 0) disks_.corrupt_block(disk, entry.first);
+    }
+    disks_.set_shelf_available(absent_shelf_index, false);
+    commit_batch({});
+    run_batches(8);
+    EXPECT_THAT(store_->get_loss_report()->ranges, IsEmpty());
+    disks_.set_shelf_available(absent_shelf_index, true);
+    run_batches(static_cast<int>(random_() % 4));
+    store_->get_disk_manager().start_scrub();
+    expect_no_loss();
+  }
+}
+
 // PAIRSTORE_STORE_SEEDS sets the number of seeds.
 auto list_damage_seeds() {
   const char* count = std::getenv("PAIRSTORE_STORE_SEEDS");
