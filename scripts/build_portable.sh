@@ -7,13 +7,13 @@ source "$(dirname "$0")/common.sh"
 TOOLCHAIN_PACKAGES=(
   sysroot_linux-64=2.34 gxx_linux-64=12 openssl=3.0 cli11=2.3 fmt=9 isa-l=2 libabseil=20220623
   libboost-headers=1.82 libgcrypt-devel=1 libnl=3 libprotobuf=3.21 liburing=2 mimalloc=3
-  nlohmann_json=3.11 patchelf prometheus-cpp=1 spdlog=1.11 tomlplusplus=3.3
+  nlohmann_json=3.11 patchelf prometheus-cpp=1 spdlog=1.11 tomlplusplus=3.3 xxhash=0.8
 )
 output_directory=$PWD/build/portable
 toolchain=$output_directory/toolchain
 root=$output_directory/root
 
-if [[ ! -x $toolchain/bin/patchelf ]]; then
+if [[ ! -x $toolchain/bin/patchelf || ! -f $toolchain/include/xxhash.h ]]; then
   if ! command -v micromamba >/dev/null; then
     echo "micromamba is not in PATH; install it to download the toolchain from conda-forge" >&2
     exit 1

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/crc32c.h"
+#include "base/sector_checksum.h"
 #include "pool/encryption/block_cipher.h"
 #include "store/stripes/erasure_code.h"
 
@@ -43,6 +44,11 @@ bool is_crc_correct() {
   return compute_crc32c(view_as_bytes(std::string_view("123456789"))) == 0xE3069283 &&
          std::ranges::all_of(std::array<size_t, 6>{7, 32, 203, 512, 4092, kBlockSize},
                              is_correct_for_length);
+}
+
+// The expected value is that of xxHash 0.8.1 without vector instructions.
+bool is_xxh3_correct() {
+  return compute_data_checksum(SectorChecksum::kXxh3, make_test_block(0)) == 0xCB376B38;
 }
 
 // Vector 10 of IEEE 1619, whose plaintext is continued to a whole block. The CRC is that of
@@ -132,6 +138,7 @@ std::unexpected<Error> make_self_test_error(std::string_view subject, std::strin
 
 Status run_self_tests() {
   if (!is_crc_correct()) return make_self_test_error("CRC32C", "ISA-L");
+  if (!is_xxh3_correct()) return make_self_test_error("XXH3", "xxHash");
   if (!is_cipher_correct()) return make_self_test_error("AES-256-XTS", "libgcrypt");
   for (size_t parity_count = 1; parity_count <= kMaxColumnsPerShelf; ++parity_count) {
     for (size_t data_count = parity_count; data_count <= kShelfMajority * parity_count;

@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/crc32c.h"
 #include "base/error.h"
+#include "base/sector_checksum.h"
 #include "base/types.h"
 
 namespace pairstore {
@@ -19,7 +19,7 @@ struct ChecksummedRange {
 
   [[nodiscard]] uint64_t get_end_offset() const { return offset + size; }
   [[nodiscard]] bool is_content_correct(ByteSpan bytes) const {
-    return compute_crc32c(bytes, prefix_crc) == crc;
+    return is_checksum_correct(bytes, crc, prefix_crc);
   }
 };
 

@@ -4,15 +4,11 @@
 
 #include "base/crc32c.h"
 #include "base/error.h"
+#include "base/sector_checksum.h"
 #include "base/test_hooks.h"
-#include "journal/sector_checksum.h"
 
 namespace pairstore {
 namespace {
-
-bool has_sectors(const RecordHeader& header) {
-  return header.type == RecordType::kWrite && header.length % kSectorSize == 0;
-}
 
 // Returns the part of the header at record_offset that prefix_crc covers.
 ChecksummedRange make_prefix_range(uint64_t record_offset, uint32_t prefix_crc) {
@@ -166,7 +162,7 @@ std::optional<JournalRecord> JournalRing::read_record(Lsn lsn) const {
   const LiveRecord& live = live_records_[index];
   if (header.crc != live.crc || compute_prefix_crc(header) != live.prefix_crc) return std::nullopt;
   const JournalRecord record = make_record(offset, header);
-  if (has_sectors(header) ||
+  if (header.has_sectors() ||
       compute_record_crc(header, record.payload, live.prefix_crc) == live.crc)
     return record;
   return std::nullopt;
@@ -214,12 +210,13 @@ bool JournalRing::can_follow_head(const RecordHeader& header) const {
 }
 
 uint32_t JournalRing::compute_and_store_crcs(const JournalRecord& record, uint32_t prefix_crc) {
-  if (!has_sectors(record.header))
+  if (!record.header.has_sectors())
     return compute_record_crc(record.header, record.payload, prefix_crc);
+  const SectorChecksum algorithm = record.header.get_sector_checksum();
   uint32_t crc = prefix_crc;
   uint32_t* sector_crc = &get_sector_crc(record.payload_offset);
   for (ByteSpan rest = record.payload; !rest.empty(); rest = rest.subspan(kSectorSize)) {
-    *sector_crc = compute_crc32c(rest.first(kSectorSize));
+    *sector_crc = compute_data_checksum(algorithm, rest.first(kSectorSize));
     crc = append_sector_crc(crc, *sector_crc++);
   }
   return crc;
@@ -244,7 +241,7 @@ bool JournalRing::verify_record(uint64_t offset, const LiveRecord& live) {
   }
   const JournalRecord record = make_record(offset, header);
   if (compute_record_crc(header, record.payload, live.prefix_crc) == live.crc) return true;
-  if (!has_sectors(header)) {
+  if (!header.has_sectors()) {
     damage_table_.report_damage({record.payload_offset, header.length, live.crc, live.prefix_crc});
     return false;
   }
@@ -289,6 +286,7 @@ JournalRecord JournalRing::link_record(RecordHeader header,
                                        absl::FunctionRef<void(MutableByteSpan)> fill_payload) {
   header.lsn = head_.lsn + 1;
   header.previous_crc = static_cast<uint32_t>(head_.crc);
+  if (header.has_sectors()) header.set_sector_checksum(sector_checksum_);
   // After fill_payload, this load of the header would wait for the payload's cache misses.
   const uint32_t prefix_crc = compute_prefix_crc(header);
   JournalRecord record = make_record(head_.offset, header);

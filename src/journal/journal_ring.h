@@ -49,6 +49,9 @@ class JournalRing {
   // Lowers get_usable_bytes() so that at most max_bytes are live after offset, or restores it.
   void set_backlog_limit(uint64_t offset, std::optional<uint64_t> max_bytes);
 
+  // Selects the algorithm of the writes that append_record() appends from now on.
+  void set_sector_checksum(SectorChecksum algorithm) { sector_checksum_ = algorithm; }
+
   // Empties the ring at position, without changing its memory.
   void reset(const JournalPosition& position);
   // Frees the records up to position. Requires contains(position).
@@ -127,6 +130,7 @@ class JournalRing {
   MutableByteSpan memory_;
   JournalPosition head_;
   JournalPosition tail_;
+  SectorChecksum sector_checksum_ = SectorChecksum::kCrc32c;
   uint64_t padding_bytes_ = 0;
   uint64_t backlog_offset_ = 0;
   std::optional<uint64_t> max_backlog_bytes_;

@@ -9,7 +9,8 @@ uint32_t compute_prefix_crc(const RecordHeader& header) {
 }
 
 uint32_t compute_record_crc(const RecordHeader& header, ByteSpan payload, uint32_t prefix_crc) {
-  return header.type == RecordType::kPadding ? prefix_crc : compute_crc32c(payload, prefix_crc);
+  if (header.type == RecordType::kPadding) return prefix_crc;
+  return compute_data_checksum(header.get_sector_checksum(), payload, prefix_crc);
 }
 
 }  // namespace pairstore

@@ -1,7 +1,10 @@
 // The journal's record format. docs/formats/journal.md describes it.
 #pragma once
 
+#include <utility>
+
 #include "base/bytes.h"
+#include "base/sector_checksum.h"
 #include "base/types.h"
 #include "pairstore/error.h"
 #include "protocol/feature_level.h"
@@ -25,8 +28,15 @@ constexpr FeatureLevel get_required_feature_level(RecordType type) {
   return type == RecordType::kCommandResult ? 2 : kFirstFeatureLevel;
 }
 
+// Returns the algorithm for the host data that the owner of a pool at this level writes.
+constexpr SectorChecksum select_sector_checksum(FeatureLevel level) {
+  return level >= kFourthFeatureLevel ? SectorChecksum::kXxh3 : SectorChecksum::kCrc32c;
+}
+
 struct RecordHeader {
-  uint32_t crc;  // CRC32C of the rest of the header and, except for kPadding, the payload.
+  // CRC32C of the rest of the header, continued over the payload with get_sector_checksum(). It
+  // omits the payload of kPadding.
+  uint32_t crc;
   uint32_t previous_crc;
   Lsn lsn;
   Epoch epoch;
@@ -38,8 +48,19 @@ struct RecordHeader {
   uint32_t allocation_bytes;  // Pool space reserved for the record until it is checkpointed.
   uint16_t unanswered_count;  // sequence_number minus the client's first unanswered one.
   RecordType type;
-  ErrorCode status;
+  ErrorCode status;  // A write has no status, and stores its SectorChecksum here.
 
+  [[nodiscard]] bool has_sectors() const {
+    return type == RecordType::kWrite && length % kSectorSize == 0;
+  }
+  [[nodiscard]] SectorChecksum get_sector_checksum() const {
+    return has_sectors() && std::to_underlying(status) == std::to_underlying(SectorChecksum::kXxh3)
+               ? SectorChecksum::kXxh3
+               : SectorChecksum::kCrc32c;
+  }
+  void set_sector_checksum(SectorChecksum algorithm) {
+    status = static_cast<ErrorCode>(std::to_underlying(algorithm));
+  }
   [[nodiscard]] uint32_t get_payload_size() const { return type == RecordType::kZero ? 0 : length; }
   // For padding that ends a group: the end of the last group that was durable by then. Otherwise 0.
   [[nodiscard]] uint64_t get_durable_offset() const {

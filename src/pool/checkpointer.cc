@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/crc32c.h"
+#include "base/sector_checksum.h"
 #include "base/test_hooks.h"
 #include "pool/journal_reserve.h"
 #include "pool/sector_reader.h"
@@ -157,7 +157,8 @@ Task<Result<std::string>> Checkpointer::write_batch(CheckpointBatch& batch) {
 Task<> Checkpointer::clear_damaged_blocks(CheckpointBatch& batch) {
   size_t checked_count = 0;
   for (BlockWrite& write : batch.writes) {
-    if (write.data != nullptr && compute_crc32c({write.data, kBlockSize}) != write.checksum) {
+    if (write.data != nullptr &&
+        (!write.checksum || !is_checksum_correct({write.data, kBlockSize}, *write.checksum))) {
       write.data = nullptr;
     }
     if (++checked_count % kBlocksPerYield == 0) co_await yield_to_event_loop(dependencies_.clock);
@@ -179,6 +180,7 @@ Task<Bytes> Checkpointer::assemble_partial_blocks(CheckpointBatch& batch) {
   // It grows block by block, because clearing all of it at once would hold the loop.
   Bytes blocks;
   blocks.reserve(partial_writes.size() * kBlockSize);
+  const SectorChecksum algorithm = select_sector_checksum(batch.feature_level);
   size_t assembled_count = 0;
   for (BlockWrite& write : partial_writes) {
     co_await condition_.wait_until([this] { return pending_read_count_ < kMaxPendingReadCount; });
@@ -192,9 +194,9 @@ Task<Bytes> Checkpointer::assemble_partial_blocks(CheckpointBatch& batch) {
                   .generation_count = 1,
                   .blocks = block,
                   .lost_sectors = &write.lost_sectors},
-                 [this, &write, block](const Status& status) {
+                 [this, &write, block, algorithm](const Status& status) {
                    write.data = block.data();
-                   write.checksum = compute_crc32c(block);
+                   write.checksum = compute_data_checksum(algorithm, block);
                    if (!status) write.inherited_sectors = find_unwritten_sectors(write);
                    --pending_read_count_;
                    condition_.notify_all();

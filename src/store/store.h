@@ -66,7 +66,7 @@ struct BlockWrite {
   VolumeId volume_id;
   uint64_t block_index;
   const std::byte* data;             // kBlockSize bytes.
-  std::optional<uint32_t> checksum;  // The CRC32C that data must have.
+  std::optional<uint32_t> checksum;  // What data must match. See is_checksum_correct().
   // The sectors of both masks are ignored in data. The masks are disjoint.
   SectorMask inherited_sectors = 0;  // They keep their contents, which could not be read.
   SectorMask lost_sectors = 0;       // Reads of them fail until they are overwritten.

@@ -128,8 +128,8 @@ void JournalRepairer::finish_read(Attempt& attempt, bool has_succeeded) {
   condition_.notify_all();
 }
 
-// The same offset of a copy that has missed the record holds an earlier lap. Its CRC can be equal,
-// for example if every sector of the host ends with its own CRC, so a header must match too.
+// The same offset of a copy that has missed the record holds an earlier lap. Below feature
+// level 4, sectors that end with their own CRC32C have one checksum, so a header must match too.
 bool JournalRepairer::has_record_of_range(uint64_t copy_offset, ByteSpan copy,
                                           const ChecksummedRange& range) const {
   const std::vector<ChecksummedRange> headers = ring_.list_adjacent_headers(range.offset);

@@ -58,7 +58,7 @@ Replicator::Replicator(const NodeContext& node, Mailbox& mailbox, Callbacks call
       condition_(node.runtime),
       shelf_condition_(node.runtime) {
   const proto::MailboxRecord& record = mailbox_.get_record();
-  disk_log_.set_feature_level(feature_level_);
+  apply_feature_level();
   is_in_sync_durable_ = is_mirror_required_ = record.mirror_state() == proto::MIRROR_STATE_IN_SYNC;
   if (is_in_sync_durable_) connect_mirror(/*is_continuation=*/true);
   if (!is_in_sync_durable_ || record.is_disk_log_complete()) {
@@ -228,6 +228,11 @@ Task<> Replicator::run_mirror_states() {
   }
 }
 
+void Replicator::apply_feature_level() {
+  disk_log_.set_feature_level(feature_level_);
+  ring_.set_sector_checksum(select_sector_checksum(feature_level_));
+}
+
 // Returns early if the mirror fails.
 Task<> Replicator::resynchronize_mirror() {
   co_await condition_.wait_until([this] {
@@ -243,7 +248,7 @@ Task<> Replicator::resynchronize_mirror() {
   });
   co_await mailbox_.wait_until_durable();
   feature_level_ = get_feature_level(mailbox_.get_record());
-  disk_log_.set_feature_level(feature_level_);
+  apply_feature_level();
 
   connect_mirror(/*is_continuation=*/false);
   drop_mirror_below_partner_level();

@@ -52,6 +52,7 @@ class Replicator final : public Replication {
   Task<> run_mirror_states();
   Task<> resynchronize_mirror();
   Task<> mark_mirror_stale();
+  void apply_feature_level();
   [[nodiscard]] Status check_partner_feature_level(const proto::PeerStatus& partner) const;
   // Returns why the disk log is to replace a reachable mirror, or an empty string.
   [[nodiscard]] std::string describe_bypass() const;

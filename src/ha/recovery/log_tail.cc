@@ -9,8 +9,8 @@
 
 #include "base/test_hooks.h"
 #include "ha/mirror/disk_log_writer.h"
+#include "ha/recovery/record_evidence.h"
 #include "journal/position_encoding.h"
-#include "journal/sector_checksum.h"
 
 namespace pairstore {
 namespace {
@@ -93,7 +93,7 @@ bool is_group_end(const RecordHeader& header, uint64_t end_offset, const TailBou
          header.epoch >= bounds.takeover_epoch && end_offset % bounds.capacity != 0;
 }
 
-// True if the successor of head is wrong in exactly one bit. A torn write lacks whole sectors.
+// True if the successor of head is wrong in one bit of its header. A torn write lacks sectors.
 bool has_flipped_bit(const JournalCopy& copy, const TailBounds& bounds) {
   const JournalPosition& head = bounds.head;
   const std::optional<RecordHeader> header = copy.find_header(head.offset);
@@ -107,12 +107,10 @@ bool has_flipped_bit(const JournalCopy& copy, const TailBounds& bounds) {
       return true;
     }
   }
-  if (!is_successor(*header, head) || header->epoch < bounds.min_epoch) return false;
-  const std::optional<uint32_t> crc = copy.compute_crc(*header, head.offset);
-  return crc && is_single_bit_error(*crc, header->crc, header->get_payload_size());
+  return false;
 }
 
-// Loads what has_flipped_bit() examines, and the next header, whose LSN can be damaged.
+// Loads what is searched for a flipped bit, and the next header, whose LSN can be damaged.
 Task<> load_next_record(JournalCopy& copy, JournalPosition head) {
   co_await copy.load_bytes(head.offset, head.offset + sizeof(RecordHeader));
   const std::optional<RecordHeader> header = copy.find_header(head.offset);
@@ -138,6 +136,8 @@ Task<LogTail> scan_log_tail(JournalCopy& copy, const TailBounds& bounds) {
     }
     const std::optional<RecordHeader> header = copy.find_header(offset);
     if (!header || !is_later_record(*header, offset, bounds)) continue;
+    const bool is_host_data = co_await is_host_data_header(copy, *header, offset, bounds.head);
+    if (is_host_data) continue;
     tail.has_later_records = true;
     end_offset = std::max(end_offset, offset + kMaxDamagedRangeSize);
     const uint64_t record_end_offset = get_record_end(*header, offset).offset;
@@ -176,6 +176,19 @@ Task<TailSummary> scan_log_tails(const NodeContext& node, LogDisks& disks,
     if (is_absent || tail.has_later_records) ++summary.possible_copy_count;
     if (tail.has_later_records && !tail.may_be_truncated) ++summary.broken_copy_count;
     summary.has_flipped_copy = summary.has_flipped_copy || tail.has_flipped_bit;
+  }
+  // The search of a payload is slow, and matters only if the record may be committed.
+  for (size_t index = 0; index < kShelfCount && summary.possible_copy_count >= kShelfMajority &&
+                         !summary.has_flipped_copy;
+       ++index) {
+    const JournalCopy& copy = disks[index].copy;
+    const std::optional<RecordHeader> header = copy.find_header(bounds.head.offset);
+    if (bounds.excluded_shelves[index] || !header || !is_successor(*header, bounds.head) ||
+        header->epoch < bounds.min_epoch) {
+      continue;
+    }
+    summary.has_flipped_copy =
+        co_await has_flipped_payload_bit(node.runtime, copy, *header, bounds.head.offset);
   }
   co_return summary;
 }

@@ -1,6 +1,6 @@
 #include "store/log/block_reader.h"
 
-#include "base/crc32c.h"
+#include "base/sector_checksum.h"
 #include "base/test_hooks.h"
 
 namespace pairstore {
@@ -103,7 +103,7 @@ bool BlockReader::copy_from_cache(BlockPointer pointer, std::byte* destination) 
   };
   if (!cache_.visit_entry(pointer.address, copy_block)) return false;
   record_probe("store.read_cache_hit");
-  if (compute_crc32c({destination, kBlockSize}) == pointer.checksum) return true;
+  if (is_checksum_correct({destination, kBlockSize}, pointer.checksum)) return true;
   cache_.erase_entry(pointer.address);
   return false;
 }

@@ -1,6 +1,6 @@
 #include "store/stripes/block_reader.h"
 
-#include "base/crc32c.h"
+#include "base/sector_checksum.h"
 #include "base/test_hooks.h"
 #include "store/stripes/stripe_header.h"
 
@@ -93,7 +93,7 @@ bool BlockReader::Run::should_avoid_disk() const {
 
 bool BlockReader::Run::is_correct(uint32_t row, ByteSpan cell) const {
   const std::optional<uint32_t> checksum = cells[row - first_row].checksum;
-  return checksum ? compute_crc32c(cell) == *checksum
+  return checksum ? is_checksum_correct(cell, *checksum)
                   : parse_stripe_header(cell, *segment, row).has_value();
 }
 

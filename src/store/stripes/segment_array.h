@@ -30,7 +30,7 @@ constexpr uint32_t get_segment_offset(BlockAddress address) {
 
 struct BlockPointer {
   BlockAddress address = 0;
-  uint32_t checksum = 0;  // CRC32C of the block.
+  uint32_t checksum = 0;  // See is_checksum_correct().
 
   bool operator==(const BlockPointer&) const = default;
 };
@@ -41,7 +41,7 @@ using BlockTag = std::array<uint32_t, 4>;
 struct BlockAppend {
   const std::byte* data;  // kBlockSize bytes.
   BlockTag tag;
-  std::optional<uint32_t> checksum;  // For the caller, which compares it with the pointer's.
+  std::optional<uint32_t> checksum;  // The pointer has it if data matches it.
   // data stays valid until flush() ends or the array is destroyed, and is copied only shortly
   // before it is written. Requires checksum, which the pointer then has. flush() verifies the copy.
   bool is_borrowed = false;

@@ -1,6 +1,7 @@
 #include "store/stripes/stripe_buffer.h"
 
 #include "base/crc32c.h"
+#include "base/sector_checksum.h"
 
 namespace pairstore::stripes {
 namespace {
@@ -12,6 +13,13 @@ uint32_t get_next_stripe_row_count(const Segment& segment) {
   const uint32_t max_row_count = segment.get_max_stripe_row_count();
   return std::min(max_row_count - (segment.appended_row_count % max_row_count),
                   segment.row_capacity - segment.appended_row_count);
+}
+
+// Returns expected_checksum if block matches it, which preserves its algorithm, or else the CRC32C.
+uint32_t select_block_checksum(ByteSpan block, std::optional<uint32_t> expected_checksum) {
+  if (expected_checksum && is_checksum_correct(block, *expected_checksum))
+    return *expected_checksum;
+  return compute_crc32c(block);
 }
 
 }  // namespace
@@ -42,7 +50,9 @@ size_t StripeBuffer::append_blocks(std::span<const BlockAppend> blocks,
         allocate_cells();
       }
       const uint32_t checksum =
-          block->is_borrowed ? block->checksum.value() : copy_block(cell, block->data);
+          block->is_borrowed
+              ? block->checksum.value()
+              : select_block_checksum(copy_block(cell, block->data), block->checksum);
       header_.entries[cell - 1] = {block->tag, checksum};
       pointers.push_back({stripe_address + cell, checksum});
     }
@@ -87,11 +97,11 @@ std::byte* StripeBuffer::get_cell(size_t column, uint32_t row) const {
   return &(*cells_)[((column * row_capacity_) + row) * kBlockSize];
 }
 
-uint32_t StripeBuffer::copy_block(uint32_t cell, const std::byte* data) {
+ByteSpan StripeBuffer::copy_block(uint32_t cell, const std::byte* data) {
   const uint32_t width = segment_->data_column_count;
   std::byte* destination = get_cell(cell % width, cell / width);
   std::memcpy(destination, data, kBlockSize);
-  return compute_crc32c({destination, kBlockSize});
+  return {destination, kBlockSize};
 }
 
 void StripeBuffer::complete_cell(uint32_t cell) {
@@ -99,8 +109,9 @@ void StripeBuffer::complete_cell(uint32_t cell) {
   if (cell == 0 || cell > header_.entry_count) {
     copy_block(cell, cell == 0 ? view_struct_bytes(header_).data() : kPadding.data());
   } else if (borrowed_blocks_[cell] != nullptr) {
-    const uint32_t checksum = copy_block(cell, borrowed_blocks_[cell]);
     const uint32_t expected_checksum = header_.entries[cell - 1].checksum;
+    const uint32_t checksum =
+        select_block_checksum(copy_block(cell, borrowed_blocks_[cell]), expected_checksum);
     if (checksum == expected_checksum) return;
     encoding_status_ =
         make_error(ErrorCode::kStaleRequest,

@@ -39,8 +39,8 @@ class StripeBuffer {
  private:
   [[nodiscard]] uint32_t get_free_cell_count() const;
   [[nodiscard]] std::byte* get_cell(size_t column, uint32_t row) const;
-  // Returns the checksum of the copy, so that what is written can be verified.
-  uint32_t copy_block(uint32_t cell, const std::byte* data);
+  // Returns the copy, so that what is written can be verified.
+  ByteSpan copy_block(uint32_t cell, const std::byte* data);
   void complete_cell(uint32_t cell);
 
   SegmentPointer segment_;

@@ -1,6 +1,6 @@
 #include "store/stripes/stripe_scan.h"
 
-#include "base/crc32c.h"
+#include "base/sector_checksum.h"
 #include "base/test_hooks.h"
 
 namespace pairstore::stripes {
@@ -94,7 +94,7 @@ void StripeScan::correct_row(const StripeHeader& header, uint32_t row) {
     if (cell_index == 0) continue;
     is_lost |= !correct_cell(column, row, [&](ByteSpan cell) {
       if (cell_index > header.entry_count) return is_all_zero(cell);
-      return compute_crc32c(cell) == header.entries[cell_index - 1].checksum;
+      return is_checksum_correct(cell, header.entries[cell_index - 1].checksum);
     });
   }
   if (is_lost) {

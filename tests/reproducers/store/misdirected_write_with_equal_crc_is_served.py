@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A read or scrub repairs a misdirected write, and never returns wrong data.
 
 The pool has `encryption.enabled = false`, and each 4 KiB block that the host writes ends with the

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """With journal.sync, the partner takes the pool within 15 s after the pair link fails, writes
 continue and the owner dies.
 

@@ -2,8 +2,9 @@
 
 #include <random>
 
+#include "base/crc32c.h"
+#include "base/sector_checksum.h"
 #include "journal/journal_ring.h"
-#include "journal/sector_checksum.h"
 
 namespace pairstore {
 namespace {

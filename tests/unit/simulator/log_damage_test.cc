@@ -152,6 +152,23 @@ class LoggedPair {
     }
   }
 
+  // As if the previous lap had left host data after the last group, in which each row has the LSN,
+  // the epoch and the type of a later record.
+  void store_host_rows_after_writes(const JournalFile& copy) {
+    const proto::MailboxRecord record = read_newest_record(cluster);
+    const uint64_t end_offset = copy.ring_offset + first_offset_ + (kLoggedWriteCount * kGroupSize);
+    for (size_t index = 0; index < kBlockSize / sizeof(RecordHeader); ++index) {
+      const Bytes bytes = draw_bytes(sizeof(RecordHeader));
+      ByteSpan input = bytes;
+      RecordHeader row = consume_struct<RecordHeader>(input).value_or(RecordHeader());
+      row.lsn = record.committed().lsn() + (2 * kLoggedWriteCount) + 1 + index;
+      row.epoch = record.epoch();
+      row.type = static_cast<RecordType>(1 + (index % 7));
+      row.length %= kBlockSize;
+      copy.get_file().overwrite_bytes(end_offset + (index * sizeof(row)), view_struct_bytes(row));
+    }
+  }
+
   void damage_last_write(LogDamage first_damage, LogDamage second_damage) {
     damage_write(get_log(holders[0]), kLastWriteIndex, first_damage);
     damage_write(get_log(holders[1]), kLastWriteIndex, second_damage);
@@ -487,6 +504,14 @@ TEST(LogTailTest, ARunningOwnerSuppliesADamagedLastRecordOverASlowLink) {
 TEST(LogTailTest, ACleanTailNeedsNoReadOfARunningOwnerOverASlowLink) {
   EXPECT_EQ(count_writes_after_bypass([](LoggedPair& /*pair*/) {}), kLoggedWriteCount);
   EXPECT_EQ(get_test_hooks().probe_counts["recovery.skips_slow_partner"], 1);
+}
+
+TEST(LogTailTest, HostDataOfAnEarlierLapIsNoLaterRecord) {
+  const auto store_rows = [](LoggedPair& pair) {
+    for (const size_t index : pair.holders) pair.store_host_rows_after_writes(pair.get_log(index));
+  };
+  EXPECT_EQ(count_writes_after_bypass(store_rows), kLoggedWriteCount);
+  EXPECT_EQ(get_test_hooks().probe_counts["recovery.torn_tail"], 0);
 }
 
 TEST(LogTailTest, AcceptingDataLossEndsTheWait) {
