@@ -18,3 +18,8 @@ pools, so it fails while one of them is offline.
 ## Test
 
 `tests/reproducers/admitted/repeated_deletion_after_etcd_restore.py` and `AppliedRequestTableTest`.
+
+## Hosts, tokens, moves and pairs
+
+Their requests had no record in any pool. Each now stores its digest in three pools after its success, which costs one round of queries and three commands,
+and about a second if one of them is offline. `test_repeated_changes_of_hosts_and_tokens_do_not_run_again` shows it.

@@ -69,12 +69,6 @@ bool has_host(const HostRecords& hosts, const std::string& name) {
 
 }  // namespace
 
-void end_credential_overlap(proto::HostRecord& host) {
-  if (!has_credential_aliases(host)) return;
-  host.mutable_aliases()->clear_previous_id();
-  host.mutable_aliases()->clear_end_unix_seconds();
-}
-
 Result<HostRecords> HostRegistry::list_hosts(Duration timeout) { return read_hosts("", timeout); }
 
 Result<proto::HostRecord> HostRegistry::find_host(const std::string& name, Duration timeout) {

@@ -7,9 +7,6 @@ namespace pairstore {
 // By name, including deleted hosts.
 using HostRecords = std::map<std::string, proto::HostRecord>;
 
-// Revokes the older of two overlapping credentials.
-void end_credential_overlap(proto::HostRecord& host);
-
 // The registered hosts. The store orders their changes, and every pool gets a copy of every record.
 // The highest version wins in both directions, so the pools restore a store that has lost its data.
 // Thread-safe.

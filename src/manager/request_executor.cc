@@ -1,5 +1,6 @@
 #include "manager/request_executor.h"
 
+#include "manager/catalog/request_digests.h"
 #include "manager/catalog/request_records.h"
 #include "telemetry/audit/audit_log.h"
 
@@ -10,6 +11,14 @@ constexpr int kMinServerErrorStatus = 500;
 // Far below etcd's limit on a request. A larger response is computed again for a repetition.
 constexpr size_t kMaxRecordedBodySize = 256 * kKiB;
 constexpr size_t kMaxHandlerCallCount = 8;
+
+// The command of a volume or snapshot has its own digest, and the other routes must work while no
+// pool answers.
+bool needs_digest_replicas(const Route& route) {
+  return std::ranges::any_of(
+      std::array{"/v1/hosts", "/v1/tokens", "/v1/moves", "/v1/pairs"},
+      [&route](const char* prefix) { return route.path.starts_with(prefix); });
+}
 
 // A recorded response is valid even in a restored store, and `pool create` must work while no pool
 // answers. So the responses do not wait for the store to catch up.
@@ -26,8 +35,12 @@ class RequestAttempt {
       const Json record = Json::parse(recorded->value);
       return ApiResponse{.status = record.at("status"), .body = record.at("body")};
     }
-    const Result<ApiResponse> response = route_.handle(manager_, request_);
-    if (response) return record_success(*response);
+    const Result<ApiResponse> response = call_handler();
+    if (response) {
+      std::optional<ApiResponse> outcome = record_success(*response);
+      digest_replicas_.store_digest();
+      return outcome;
+    }
     if (response.error().code == make_answered_error().error().code) return std::nullopt;
     if (make_error_response(response.error()).status >= kMinServerErrorStatus) {
       return forward_error(response);
@@ -36,6 +49,23 @@ class RequestAttempt {
   }
 
  private:
+  Result<ApiResponse> call_handler() {
+    const Result<bool> has_digest =
+        needs_digest_replicas(route_) ? digest_replicas_.find_digest(request_.timeout) : false;
+    if (!has_digest) return forward_error(has_digest);
+    if (*has_digest) {
+      const Result<std::string> effect = read_request_effect(*manager_.store, request_.id);
+      if (!effect) return forward_error(effect);
+      if (effect->empty()) {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "the request with this {} has already succeeded, and etcd no longer has "
+                          "its response; it was not applied again",
+                          kRequestIdHeader);
+      }
+    }
+    return route_.handle(manager_, request_);
+  }
+
   // If the response is not recorded, the request's effect still keeps it from running again.
   std::optional<ApiResponse> record_success(const ApiResponse& response) {
     if (route_.has_secret_response || response.body.size() > kMaxRecordedBodySize) return response;
@@ -76,6 +106,7 @@ class RequestAttempt {
   const ApiRequest& request_;
   const std::string response_key_ = make_response_key(request_.id);
   const std::string effect_key_ = kRequestEffectPrefix + request_.id;
+  DigestReplicas digest_replicas_{manager_.catalog, manager_.pools, request_.id};
   bool has_seen_effect_ = false;  // Before the last call of the handler.
 };
 

@@ -64,7 +64,9 @@ Status confirm_token_change(Manager& manager, const std::string& key, const Toke
   record.set_name(key);
   record.set_version(change.version);
   record.set_value(encode_value(change.salt));
-  return manager.records.confirm_records(timeout, record);
+  // Any one pool must be able to refuse a revoked token.
+  return manager.records.confirm_records(timeout, record,
+                                         /*needs_every_pool=*/record.value().empty());
 }
 
 Result<ApiResponse> create_token(Manager& manager, const ApiRequest& request) {
@@ -155,7 +157,8 @@ std::string_view format_role(Role role) {
 }
 
 // Only hashes are compared, so the time of a comparison reveals nothing about a token.
-Result<ApiPrincipal> authenticate_token(Manager& manager, const std::string& token) {
+Result<ApiPrincipal> authenticate_token(Manager& manager, const std::string& token,
+                                        Role required_role) {
   const std::string hash = hash_token(token);
   const std::string& secret = manager.cluster_file.load_config().secret;
   if (token.contains(kHostTokenSeparator)) return authenticate_host(manager, secret, token);
@@ -168,7 +171,10 @@ Result<ApiPrincipal> authenticate_token(Manager& manager, const std::string& tok
   // The first check keeps the pools free of the requests of unknown tokens.
   Result<ApiPrincipal> principal = match_token(manager.store->read_key(key), name, hash);
   if (!principal || principal->role == Role::kAnonymous) return principal;
-  return match_token(manager.records.read_current_record(key, kRevocationCheckTimeout), name, hash);
+  // Monitoring must work while every pool is offline.
+  const bool needs_pool = required_role == Role::kAdministrator;
+  return match_token(manager.records.read_current_record(key, kRevocationCheckTimeout, needs_pool),
+                     name, hash);
 }
 
 std::vector<Route> list_token_routes() {

@@ -15,7 +15,9 @@ struct ApiPrincipal {
   Role role = Role::kAnonymous;
 };
 
-// An unknown token gives an anonymous principal. An error means that the store is unavailable.
-Result<ApiPrincipal> authenticate_token(Manager& manager, const std::string& token);
+// An unknown token gives an anonymous principal. An error means that the store is unavailable,
+// or that required_role is kAdministrator and no pool can confirm a named token.
+Result<ApiPrincipal> authenticate_token(Manager& manager, const std::string& token,
+                                        Role required_role);
 
 }  // namespace pairstore

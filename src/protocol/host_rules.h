@@ -80,6 +80,13 @@ inline bool has_credential_aliases(const proto::HostRecord& host) {
   return !is_host_deleted(host) && host.aliases().credential_id() == host.credential_id();
 }
 
+// Revokes the older of two overlapping credentials.
+inline void end_credential_overlap(proto::HostRecord& host) {
+  if (!has_credential_aliases(host)) return;
+  host.mutable_aliases()->clear_previous_id();
+  host.mutable_aliases()->clear_end_unix_seconds();
+}
+
 // Returns the credentials with which the host may authenticate, the newest first.
 inline std::vector<CredentialId> list_valid_credentials(const proto::HostRecord& host) {
   std::vector<CredentialId> ids{host.credential_id()};

@@ -121,7 +121,7 @@ def test_changes_that_only_an_offline_pair_knows_stand(cluster, backup):
     backup.save_directory()
     stop_controllers(cluster, "pair0")
     cluster.create_volume("offline", "1M", "pair1-a")
-    cluster.run("token", "revoke", "revoked")
+    assert "is in effect" in get_error(cluster, "token revoke revoked --timeout 2s")
     rotate_credential(cluster, "db1", expected_status=1)
     cluster.run_dev("pause", "manager")
     stop_controllers(cluster, "pair1")
@@ -209,6 +209,40 @@ def test_revert_that_the_manager_cannot_notice_revives_no_token(cluster):
     for _ in range(3):  # A background job also restores the keys, and can precede one request.
         write_keys(cluster, old_values)
         token.send_request("GET", "/v1/volumes", expected_status=401)
+
+
+def test_reverted_token_changes_nothing_while_no_pool_answers(cluster):
+    token = ApiClient(cluster, cluster.run(
+        "token", "create", "revoked", "--role", "administrator").stdout.strip())
+    old_values = {prefix + name: value.encode() for prefix in ("tokens/", "versions/tokens/")
+                  for name, value in read_prefix(cluster, prefix).items()}
+    cluster.run("token", "revoke", "revoked")
+    for pair in ("pair0", "pair1"):
+        stop_controllers(cluster, pair)
+    write_keys(cluster, old_values)
+    token.send_request("POST", "/v1/tokens", {"name": "successor", "role": "administrator"}, 503)
+    start_controllers(cluster, "pair0")
+    token.send_request("GET", "/v1/tokens", expected_status=401)
+    assert not read_prefix(cluster, "tokens/")
+
+
+def test_repeated_changes_of_hosts_and_tokens_do_not_run_again(cluster):
+    api, headers = ApiClient(cluster), {"Idempotency-Key": "1"}
+    requests = [("DELETE", "/v1/hosts/db1"), ("POST", "/v1/hosts/db2/credential"),
+                ("DELETE", "/v1/tokens/backup")]
+    for name in ("db1", "db2"):
+        register_host(cluster, name)
+    create_token(cluster, "backup")
+    for request in requests:
+        api.send_request(*request, headers=headers)
+    register_host(cluster, "db1")
+    create_token(cluster, "backup")
+    listings = {kind: cluster.run_json(kind, "list") for kind in ("token", "host")}
+    EtcdBackup(cluster, is_empty=True, restarts_manager=False).restore_directory()
+    for request in requests:
+        refusal = api.send_request(*request, expected_status=409, headers=headers)
+        assert "has already succeeded" in refusal["message"]
+    assert {kind: cluster.run_json(kind, "list") for kind in listings} == listings
 
 
 def test_token_of_an_earlier_release_is_replicated_and_revocable_by_it(cluster):

@@ -73,3 +73,17 @@ def test_old_credential_ends_with_the_overlap(cluster, last_step):
     assert can_read(host) and not can_read(old_host)
     old_host.run("volume", "list", expected_status=1)
     host.run("volume", "list")
+
+
+@pytest.mark.parametrize("killed_nodes", [["manager"], ["manager", "pair0-a"]])
+def test_timed_overlap_ends_without_a_manager(cluster, killed_nodes):
+    cluster.create_volume("db")
+    host = register_host(cluster, "db1", "db")
+    old_host = copy_host_file(host, "old.toml")
+    cluster.run("host", "rotate", "db1", "--output", host.host_file, "--overlap", "5s")
+    cluster.run_dev("kill", *killed_nodes)
+    wait_until(lambda: can_read(host), "the pool is online")
+    wait_until(lambda: not can_read(old_host), "the old credential is refused")
+    assert can_read(host)
+    cluster.run_dev("start", "manager")
+    assert get_overlap(cluster) is None

@@ -5,6 +5,7 @@
 
 #include <ctime>
 
+#include "manager/catalog/request_digests.h"
 #include "manager/catalog/request_records.h"
 #include "manager/catalog/retry_delay.h"
 #include "protocol/api/json.h"
@@ -49,11 +50,6 @@ proto::ManagerRecord make_request_record(const std::string& request_key) {
   record.set_value(std::to_string(std::time(nullptr)));
   record.set_is_transient(true);
   return record;
-}
-
-// Not 0. See Command.request_digest.
-uint64_t make_request_digest(const std::string& request_key) {
-  return std::stoull(hash_token(request_key).substr(0, 16), nullptr, 16) | 1U;
 }
 
 }  // namespace

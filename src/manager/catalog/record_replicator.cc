@@ -11,6 +11,8 @@ namespace {
 constexpr std::array kReplicatedPrefixes{kTokenPrefix, kAbandonedCopyPrefix};
 // For a first attempt, so that an offline pool delays a change only briefly.
 constexpr Duration kFirstReplicationTimeout = std::chrono::seconds(1);
+// Outlasts the takeover of a pool.
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(15);
 
 struct StoredRecord {
   StoredValue value;
@@ -153,17 +155,25 @@ Status RecordReplicator::restore_records(std::span<const Result<proto::QueryResu
   return {};
 }
 
-Result<StoredValue> RecordReplicator::read_current_record(const std::string& key,
-                                                          Duration timeout) {
+Result<StoredValue> RecordReplicator::read_current_record(const std::string& key, Duration timeout,
+                                                          bool needs_pool) {
   const Result<Membership> membership = catalog_.read_membership();
   const auto version =
       membership ? store_.read_key(kVersionPrefix + key) : forward_error(membership);
   if (!version) return forward_error(version);
-  const auto replicas =
-      sampler_.read_sample(membership->list_member_pools(), std::chrono::steady_clock::now(),
-                           [&](const std::vector<PoolLocator>& pools) {
-                             return pools_.query_pools(pools, kManagerRecordSelector, timeout);
-                           });
+  const std::vector<PoolLocator> members = membership->list_member_pools();
+  bool has_answer = members.empty();
+  const auto query_pools = [&](const std::vector<PoolLocator>& pools) {
+    auto results = pools_.query_pools(pools, kManagerRecordSelector, timeout);
+    has_answer |= std::ranges::any_of(results, &Result<proto::QueryResult>::has_value);
+    return results;
+  };
+  auto replicas = sampler_.read_sample(members, std::chrono::steady_clock::now(), query_pools);
+  if (needs_pool && !has_answer) {
+    timeout = kConfirmationTimeout;
+    replicas = query_pools(members);
+    if (!has_answer) return forward_error(replicas.front());
+  }
   if (select_newest_records(replicas)[key].version() >
       StoredRecord{.version = *version}.get_version()) {
     if (const Status status = restore_records(replicas); !status) return forward_error(status);
@@ -184,7 +194,8 @@ Status RecordReplicator::check_capacity(const std::string& key) {
 }
 
 Status RecordReplicator::confirm_records(Duration timeout,
-                                         const proto::ManagerRecord& committed_record) {
+                                         const proto::ManagerRecord& committed_record,
+                                         bool needs_every_pool) {
   Status status;
   for (const Duration attempt_timeout : {std::min(kFirstReplicationTimeout, timeout), timeout}) {
     auto results = update_replicas(attempt_timeout, committed_record);
@@ -194,13 +205,13 @@ Status RecordReplicator::confirm_records(Duration timeout,
       if (!result && result.error().code == ErrorCode::kFailedPrecondition) result = {};
     }
     const size_t failure_count = std::ranges::count(*results, false, &Status::has_value);
-    if (failure_count < get_read_quorum(results->size())) return {};
+    if (failure_count < (needs_every_pool ? 1 : get_read_quorum(results->size()))) return {};
     status = find_first_error(*results);
   }
   return make_error(status.error().code,
-                    "the change is in effect, but a restore of etcd can undo it until half of the "
+                    "the change is in effect, but a restore of etcd can undo it until {} of the "
                     "pools are online: {}",
-                    status.error().message);
+                    needs_every_pool ? "all" : "half", status.error().message);
 }
 
 Status RecordReplicator::synchronize_pools(Duration timeout) {

@@ -30,14 +30,17 @@ class RecordReplicator {
   Status restore_records(std::span<const Result<proto::QueryResult>> replicas);
 
   // Reads a replicated key, after restoring it if a sample of the pools has a newer version. A
-  // manager that is reverted together with its store has no other sign of that.
-  Result<StoredValue> read_current_record(const std::string& key, Duration timeout);
+  // manager that is reverted together with its store has no other sign of that. With needs_pool,
+  // waits longer if no pool answers within timeout, and then fails.
+  Result<StoredValue> read_current_record(const std::string& key, Duration timeout,
+                                          bool needs_pool);
 
   // Fails if key is new and the pools could not store it, which would fail every synchronization.
   Status check_capacity(const std::string& key);
   // Succeeds once every read quorum has all current records, and committed_record or a later
-  // version of it, even if the store loses that meanwhile.
-  Status confirm_records(Duration timeout, const proto::ManagerRecord& committed_record = {});
+  // version of it, even if the store loses that meanwhile. With needs_every_pool, each pool must.
+  Status confirm_records(Duration timeout, const proto::ManagerRecord& committed_record = {},
+                         bool needs_every_pool = false);
   // Reports a pool that does not answer, after it has updated all others.
   Status synchronize_pools(Duration timeout);
   // Does so only if the records differ from synchronized_records, and replaces it after a success.

@@ -1,0 +1,61 @@
+#include "manager/catalog/request_digests.h"
+
+#include "manager/catalog/request_records.h"
+
+namespace pairstore {
+namespace {
+
+constexpr size_t kDigestReplicaCount = 3;
+// For a first attempt, so that an offline pool delays a request only briefly.
+constexpr Duration kDigestTimeout = std::chrono::seconds(1);
+
+}  // namespace
+
+uint64_t make_request_digest(const std::string& request_key) {
+  return std::stoull(hash_token(request_key).substr(0, 16), nullptr, 16) | 1U;
+}
+
+Result<bool> DigestReplicas::find_digest(Duration timeout) {
+  const Result<Membership> membership = catalog_.read_membership();
+  if (!membership) return forward_error(membership);
+  // This order of two pools does not depend on which others are members.
+  std::vector<PoolLocator> members = membership->list_member_pools();
+  std::ranges::sort(members, {}, [this](const PoolLocator& pool) {
+    return make_request_digest(request_id_ + pool.get_pool().name);
+  });
+  std::vector<PoolLocator> preferred_pools = members;
+  preferred_pools.resize(std::min(members.size(), kDigestReplicaCount));
+  proto::Query query;
+  query.set_request_digest(make_request_digest(request_id_));
+  query.set_volume_name(kRequestPrefix);  // Selects no volume.
+  selected_pools_.clear();
+  for (const auto& [pools, attempt_timeout] :
+       {std::pair(preferred_pools, std::min(kDigestTimeout, timeout)),
+        std::pair(members, timeout / 3)}) {
+    const auto results = pools_.execute_queries(pools, query, attempt_timeout);
+    bool has_answer = false;
+    for (size_t index = 0; index < pools.size(); ++index) {
+      if (!results[index]) continue;
+      has_answer = true;
+      if (results[index]->is_request_applied()) return true;
+      if (results[index]->has_is_request_applied() &&
+          selected_pools_.size() < kDigestReplicaCount) {
+        selected_pools_.push_back(pools[index]);
+      }
+    }
+    if (has_answer) break;
+  }
+  return false;
+}
+
+void DigestReplicas::store_digest() {
+  proto::Command command;
+  command.set_request_digest(make_request_digest(request_id_));
+  // An operation that succeeds and changes nothing after the first time.
+  command.mutable_put_manager_record()->set_name("request-digests");
+  for (const PoolLocator& pool : selected_pools_) {
+    std::ignore = pools_.execute_command(pool, command, kDigestTimeout);
+  }
+}
+
+}  // namespace pairstore
