@@ -24,4 +24,5 @@ cancellation, `pool create`, takeover and giveback send commands that etcd canno
 ## Test
 
 In `tests/reproducers/manager`: `restore_runs_twice_after_timeout.py`, `restore_runs_twice_after_manager_failure.py`,
-`refused_deletion_runs_after_manager_resumes.py`, `rotation_runs_twice_after_manager_freeze.py` and `repeated_idempotency_key_changes_hosts.py`.
+`refused_deletion_runs_after_manager_resumes.py`, `rotation_runs_twice_after_manager_freeze.py`, `release_runs_twice_after_timeout.py`
+and `repeated_idempotency_key_changes_hosts.py`. `tests/cluster/test_repeated_requests.py` duplicates and delays every kind of request.

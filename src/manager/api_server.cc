@@ -99,7 +99,7 @@ class Exchange {
     if (const Status parsed = parse_request(); !parsed) return forward_error(parsed);
     request_.token_name = principal_.name;
     request_.token_role = format_role(principal_.role);
-    return execute_request(manager_, *route, request_);
+    return execute_request(manager_, *route, request_, legacy_id_);
   }
 
   Status authenticate_client(Role required_role) {
@@ -146,11 +146,18 @@ class Exchange {
       return make_error(ErrorCode::kInvalidArgument, "{} has {} characters; the limit is {}",
                         kRequestIdHeader, key.size(), kMaxRequestIdLength);
     }
+    if (Status parsed = parse_body(); !parsed || key.empty()) return parsed;
     // A key that is reused for a different request must not suppress it.
-    if (!key.empty()) {
-      request_.id = hash_token(
-          fmt::format("{}\n{} {}\n{}", key, request_.method, request_.path, message_.body));
-    }
+    const auto make_id = [&](const std::string& path, const std::string& body) {
+      return hash_token(fmt::format("{}\n{} {}\n{}", key, request_.method, path, body));
+    };
+    request_.id =
+        make_id(decode_url_component(request_.path), format_canonical_json(request_.body));
+    legacy_id_ = make_id(request_.path, message_.body);
+    return {};
+  }
+
+  Status parse_body() {
     if (message_.body.empty()) return {};
     if (std::ranges::count(message_.body, '[') + std::ranges::count(message_.body, '{') >
         kMaxBodyContainerCount) {
@@ -166,6 +173,7 @@ class Exchange {
   Manager& manager_;
   const HttpRequest& message_;
   ApiRequest request_;
+  std::string legacy_id_;
   ApiPrincipal principal_;
   std::optional<std::string> authentication_failure_;
 };

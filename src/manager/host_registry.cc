@@ -4,6 +4,7 @@
 
 #include "manager/catalog/request_records.h"
 #include "manager/catalog/retry_delay.h"
+#include "manager/catalog/wall_clock.h"
 #include "protocol/host_rules.h"
 
 namespace pairstore {
@@ -163,7 +164,7 @@ Status HostRegistry::end_expired_overlaps(Duration timeout) {
   const auto has_expired = [](const proto::HostRecord& host) {
     const int64_t end_seconds = host.aliases().end_unix_seconds();
     return has_credential_aliases(host) && end_seconds != 0 &&
-           end_seconds <= absl::ToUnixSeconds(absl::Now());
+           end_seconds <= get_earliest_unix_seconds();
   };
   const auto end_if_expired = [&](proto::HostRecord& host) {
     if (has_expired(host)) end_credential_overlap(host);
@@ -222,6 +223,11 @@ Result<Status> HostRegistry::update_replicas(const proto::HostRecord& committed_
                                  .writes = {{kStateKey, std::to_string(membership->revision)}}});
   if (!is_committed) return forward_error(is_committed);
   return {};
+}
+
+Status HostRegistry::mark_pending() {
+  const auto is_committed = store_.commit_transaction({.writes = {{kStateKey, kPendingState}}});
+  return is_committed ? Status() : forward_error(is_committed);
 }
 
 Status HostRegistry::synchronize_if_pending(Duration timeout) {

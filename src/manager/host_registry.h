@@ -37,6 +37,8 @@ class HostRegistry {
   Status synchronize_pools(Duration timeout);
   // Does so only if a host or the membership has changed since it last succeeded.
   Status synchronize_if_pending(Duration timeout);
+  // For a pool that has lost records.
+  Status mark_pending();
 
  private:
   // The catalog generation that a pool has until another command fences it.

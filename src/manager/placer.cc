@@ -13,6 +13,8 @@ using Samples = std::map<std::string, PoolSample>;
 // A pool above either limit is chosen only if every other candidate is above one too.
 constexpr double kMaxUsedFraction = 0.8;
 constexpr double kMaxSurvivorLoad = 0.8;
+// For this long after a choice, a sample may lack its volume.
+constexpr Duration kCreationDelay = std::chrono::seconds(5);
 
 Task<Result<Samples>> fetch_samples(Runtime& runtime, const ClusterConfig& config) {
   const auto views = co_await fetch_pool_views(runtime, config, kDefaultStatusTimeout);
@@ -24,14 +26,16 @@ Task<Result<Samples>> fetch_samples(Runtime& runtime, const ClusterConfig& confi
     const double capacity = capacity_bytes;
     const uint64_t taken_bytes = status.used_bytes() + status.space().reserved_bytes();
     samples[pool.get_pool().name] = {
-        .is_online = views[index].get_server_index().has_value(),
+        .is_online = views[index].get_server_index().has_value() &&
+                     views[index].get_offline_reason().empty(),
         .provisioned_fraction = status.provisioned_sector_count() / capacity * kSectorSize,
         .used_fraction = taken_bytes / capacity,
         .survivor_load = estimate_survivor_load(
             std::span(views).subspan(index - pool.pool_index, pool.get_pair().pools.size())),
         // Release 0.1.0 reports no space, and cannot reserve any.
         .free_bytes =
-            status.has_space() ? capacity_bytes - std::min(capacity_bytes, taken_bytes) : 0};
+            status.has_space() ? capacity_bytes - std::min(capacity_bytes, taken_bytes) : 0,
+        .data_generation = views[index].record.data_generation()};
   }
   co_return samples;
 }
@@ -53,10 +57,28 @@ size_t choose_sample(const std::vector<PoolSample>& samples) {
 
 void Placer::refresh_samples() {
   const ClusterConfig& config = cluster_file_.load_config();
+  const auto start_time = std::chrono::steady_clock::now();
   Result<Samples> samples =
       pools_.run_task<Samples>([&](Runtime& runtime) { return fetch_samples(runtime, config); });
   const std::scoped_lock lock(mutex_);
-  if (samples) samples_ = std::move(*samples);
+  if (!samples || start_time < sample_time_) return;
+  for (auto& [name, sample] : *samples) {
+    if (!choice_times_.contains(name) || choice_times_[name] + kCreationDelay < start_time)
+      continue;
+    sample.provisioned_fraction =
+        std::max(sample.provisioned_fraction, samples_[name].provisioned_fraction);
+  }
+  samples_ = std::move(*samples);
+  sample_time_ = start_time;
+}
+
+std::map<std::string, uint64_t> Placer::list_data_generations() {
+  const std::scoped_lock lock(mutex_);
+  std::map<std::string, uint64_t> generations;
+  for (const auto& [name, sample] : samples_) {
+    if (sample.is_online && sample.data_generation != 0) generations[name] = sample.data_generation;
+  }
+  return generations;
 }
 
 std::vector<PoolLocator> Placer::select_pools_with_space(const std::vector<PoolLocator>& candidates,
@@ -88,6 +110,7 @@ PoolLocator Placer::choose_pool(const std::vector<PoolLocator>& candidates, uint
   const PoolLocator& chosen = candidates[choose_sample(samples)];
   samples_[chosen.get_pool().name].provisioned_fraction +=
       static_cast<double>(size_bytes) / chosen.get_pool().capacity_bytes;
+  choice_times_[chosen.get_pool().name] = std::chrono::steady_clock::now();
   return chosen;
 }
 

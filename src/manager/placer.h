@@ -9,8 +9,9 @@ struct PoolSample {
   bool is_online = false;
   double provisioned_fraction = 0;  // Of the capacity. Thin volumes can take it far above 1.
   double used_fraction = 0;
-  double survivor_load = 0;  // Of the pool's pair. See admin/pair_load.h.
-  uint64_t free_bytes = 0;   // Neither used nor reserved.
+  double survivor_load = 0;      // Of the pool's pair. See admin/pair_load.h.
+  uint64_t free_bytes = 0;       // Neither used nor reserved.
+  uint64_t data_generation = 0;  // Increases with each accepted data loss.
 };
 
 // Returns the index of the best of samples for a new volume. Requires that samples is not empty.
@@ -30,11 +31,16 @@ class Placer {
   std::vector<PoolLocator> select_pools_with_space(const std::vector<PoolLocator>& candidates,
                                                    uint64_t size_bytes);
 
+  // Of the online pools that have been rolled back, by pool name.
+  std::map<std::string, uint64_t> list_data_generations();
+
  private:
   ClusterFile& cluster_file_;
   PoolGateway& pools_;
   std::mutex mutex_;
-  std::map<std::string, PoolSample> samples_;  // By pool name.
+  std::map<std::string, PoolSample> samples_;          // By pool name.
+  std::chrono::steady_clock::time_point sample_time_;  // When the fetch of samples_ began.
+  std::map<std::string, std::chrono::steady_clock::time_point> choice_times_;  // By pool name.
 };
 
 }  // namespace pairstore

@@ -24,6 +24,18 @@ bool sleep_unless_stopped(const std::stop_token& stop_token, Duration delay) {
   return !stop_token.stop_requested();
 }
 
+// A rollback can discard a pool's copy of a revocation.
+Status repair_rolled_back_pools(Manager& manager,
+                                std::map<std::string, uint64_t>& known_generations) {
+  const std::map<std::string, uint64_t> generations = manager.placer.list_data_generations();
+  if (std::ranges::includes(known_generations, generations)) return {};
+  if (Status marked = manager.hosts.mark_pending(); !marked) return marked;
+  for (const auto& [name, generation] : generations) known_generations[name] = generation;
+  const Status status = manager.hosts.synchronize_pools(kPoolTimeout);
+  const Status records_status = manager.records.synchronize_pools(kPoolTimeout);
+  return status ? records_status : status;
+}
+
 }  // namespace
 
 Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logger)) {
@@ -55,6 +67,10 @@ Reconciler::Reconciler(Manager& manager, Logger logger) : logger_(std::move(logg
             [&manager] { return manager.hosts.synchronize_if_pending(kPoolTimeout); });
   start_job("synchronize the hosts", std::chrono::minutes(1),
             [&manager] { return manager.hosts.synchronize_pools(kPoolTimeout); });
+  start_job("repair the records of pools that were rolled back", kShortInterval / 10,
+            [&manager, generations = std::map<std::string, uint64_t>()]() mutable {
+              return repair_rolled_back_pools(manager, generations);
+            });
   start_job("end the overlaps of credentials", kShortInterval,
             [&manager] { return manager.hosts.end_expired_overlaps(kPoolTimeout); });
   start_job("resolve intents", kShortInterval, [&manager, intents = StoredValues()]() mutable {

@@ -112,12 +112,19 @@ class RequestAttempt {
 
 }  // namespace
 
-Result<ApiResponse> execute_request(Manager& manager, const Route& route, ApiRequest request) {
+Result<ApiResponse> execute_request(Manager& manager, const Route& route, ApiRequest request,
+                                    const std::string& legacy_id) {
   if (request.method == "GET") return route.handle(manager, request);
   if (request.id.empty()) {
     // No client can repeat it, but the manager repeats a transaction whose reply is lost.
     request.id = generate_random_hex(16);
     return route.handle(manager, request);
+  }
+  if (legacy_id != request.id &&
+      (route.path.starts_with("/v1/volumes") || route.path.starts_with("/v1/snapshots"))) {
+    const Result<bool> was_applied = manager.changes.resolve_request(legacy_id, request.timeout);
+    if (!was_applied) return forward_error(was_applied);
+    if (*was_applied) request.id = legacy_id;
   }
   RequestAttempt attempt(manager, route, request);
   for (size_t count = 0; count < kMaxHandlerCallCount; ++count) {

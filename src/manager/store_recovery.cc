@@ -104,7 +104,13 @@ Status StoreRecovery::attempt_recovery(RecoveryLevel& level, Duration timeout) {
   if (availability) {
     status = recover_volume_names(members);
     if (status) level = RecoveryLevel::kEveryPool;
-    return status;
+    if (status || status.error().code != ErrorCode::kTimeout || level == RecoveryLevel::kEveryName)
+      return status;
+    // A pool with a full journal answers queries, but cannot be fenced.
+    availability = status;
+    std::erase_if(online_members, [this](const PoolLocator& pool) {
+      return !catalog_.fence_pool(pool, kFirstRecoveryTimeout);
+    });
   }
   if (level == RecoveryLevel::kEveryName) return availability;
   status = recover_without_offline_pair(*membership, online_members);

@@ -79,6 +79,12 @@ Status request_host_file(const ApiCaller& api, const HostArguments& arguments,
       arguments.output_path.empty() ? arguments.name + ".toml" : arguments.output_path;
   if (Status status = check_replaceable(path, arguments.name); !status) return status;
   const Result<Json> host = api.send_request(request.method, request.path, request.body);
+  if (!host && host.error().is_retryable() && request.method != "GET") {
+    return make_error(
+        host.error().code,
+        "{}; if the change is in effect, write the file with 'pairstore host export {}'",
+        host.error().message, arguments.name);
+  }
   if (!host) return forward_error(host);
   const auto credential_id = parse_credential_id(host->value("credential_id", ""));
   if (!credential_id) return forward_error(credential_id);

@@ -8,6 +8,7 @@
 #include "manager/catalog/request_digests.h"
 #include "manager/catalog/request_records.h"
 #include "manager/catalog/retry_delay.h"
+#include "manager/catalog/wall_clock.h"
 #include "protocol/api/json.h"
 #include "protocol/manager_record_rules.h"
 #include "protocol/volume_rules.h"
@@ -39,7 +40,7 @@ std::string make_key(const char* prefix, const std::string& name) {
 bool is_request_expired(const std::string& stored_time) {
   std::time_t unix_time = 0;
   return !absl::SimpleAtoi(stored_time, &unix_time) ||
-         unix_time <= std::time(nullptr) - kRequestIdLifetimeSeconds;
+         unix_time <= get_earliest_unix_seconds() - kRequestIdLifetimeSeconds;
 }
 
 // Lets a pool restore the ID of a request that has destroyed data, and must never run again.

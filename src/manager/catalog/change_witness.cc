@@ -131,13 +131,18 @@ Status ChangeWitness::store_in_witnesses(const Counter& counter) {
     Status status = pools_.execute_command(*find_pool(*counter.membership.config, name), command,
                                            kWitnessTimeout);
     // No counter is trusted while such a pool answers.
-    if (!status && !is_below_third_level(status.error())) return status;
+    if (status || is_below_third_level(status.error())) continue;
+    failure_times_[name] = std::chrono::steady_clock::now();
+    return status;
   }
   return {};
 }
 
 Status ChangeWitness::select_witnesses(const Membership& membership) {
-  const std::vector<PoolLocator> pools = membership.list_member_pools();
+  // A pool with a full journal answers queries, but no command.
+  std::vector<PoolLocator> pools = membership.list_member_pools();
+  std::ranges::stable_sort(
+      pools, {}, [this](const PoolLocator& pool) { return failure_times_[pool.get_pool().name]; });
   const auto replicas = pools_.query_pools(pools, kManagerRecordSelector, kWitnessTimeout);
   Status status = membership.check_pairs_are_configured();
   std::set<std::string> pair_names;

@@ -32,6 +32,7 @@ class ChangeWitness {
   // These require mutex_.
   Status advance_counter(uint64_t min_count, Duration timeout);
   Status store_in_witnesses(const Counter& counter);
+  // Prefers the pools that have not failed to store the counter lately.
   Status select_witnesses(const Membership& membership);
 
   ClusterFile& cluster_file_;
@@ -41,6 +42,7 @@ class ChangeWitness {
   std::atomic<uint64_t> started_increment_count_ = 0;
   Status last_status_;                      // Of the last increment.
   std::vector<std::string> witness_names_;  // Pools of different pairs.
+  std::map<std::string, std::chrono::steady_clock::time_point> failure_times_;  // By pool name.
 };
 
 }  // namespace pairstore

@@ -14,6 +14,7 @@ namespace {
 
 // The number is the version of the catalog's format.
 constexpr std::string_view kRootPrefix = "/pairstore/1/";
+constexpr const char* kProbeKey = "probe";
 constexpr Duration kMemberTimeout = std::chrono::seconds(4);
 // Members are tried in turn for this long, which outlasts an election.
 constexpr Duration kRetryPeriod = std::chrono::seconds(5);
@@ -131,7 +132,9 @@ class EtcdStore final : public KeyValueStore {
         return make_error(ErrorCode::kStaleRequest, "etcd may have restarted");
       }
       const Revision previous_revision = highest_revision_;
-      Result<TransactionReply> reply = send_to_member(index, body);
+      const Status verified = verify_member(index);
+      Result<TransactionReply> reply =
+          verified ? send_to_member(index, body) : forward_error(verified);
       detect_interruption(reply, previous_revision);
       if (reply) {
         preferred_index_ = index;
@@ -172,12 +175,38 @@ class EtcdStore final : public KeyValueStore {
     const auto client = HttpClient::connect(members_[index].address, kMemberTimeout, &identity_);
     Status status = client ? check_etcd_member_count(**client, members_[index], members_.size())
                            : forward_error(client);
+    if (status) status = compare_with_majority(index);
     is_verified_[index] = status.has_value();
     return status;
   }
 
+  // A member that has missed a restore of the others can rejoin them with other keys. It then gives
+  // the same write another revision.
+  Status compare_with_majority(size_t index) {
+    const std::string nonce = generate_random_hex(8);
+    Json write;
+    write["success"][0]["request_put"] = {{"key", encode_key(kProbeKey)},
+                                          {"value", absl::Base64Escape(nonce)}};
+    const Result<TransactionReply> written = send_to_member(index, format_json(write));
+    if (!written) return forward_error(written);
+    Json read;
+    read["success"][0]["request_range"] = {{"key", encode_key(kProbeKey)},
+                                           {"revision", written->store_revision}};
+    size_t equal_count = 1;
+    for (size_t offset = 1; offset < members_.size(); ++offset) {
+      auto reply = send_to_member((index + offset) % members_.size(), format_json(read));
+      if (!reply || reply->values[kProbeKey].value != nonce ||
+          reply->values[kProbeKey].revision != written->store_revision)
+        continue;
+      if (++equal_count > members_.size() / 2) return {};
+    }
+    return make_error(
+        ErrorCode::kUnavailable,
+        "only {} of {} members confirm its revision {}, so it may have missed a restore",
+        equal_count, members_.size(), written->store_revision);
+  }
+
   Result<TransactionReply> send_to_member(size_t index, const std::string& body) {
-    if (const Status status = verify_member(index); !status) return forward_error(status);
     Result<std::unique_ptr<HttpClient>> client = acquire_client(index);
     if (!client) return forward_error(client);
     const auto result = (*client)->send_request({.method = "POST",

@@ -90,18 +90,28 @@ Result<ApiResponse> restore_snapshots(Manager& manager, const ApiRequest& reques
   return change_snapshot_set(manager, request, *snapshots, change);
 }
 
-// True if the snapshots fit one command, are in one pool that has Command.delete_snapshot, and if
-// their volumes exist, so that the deletion removes no catalog entry.
-Result<bool> can_delete_atomically(Manager& manager, const SnapshotSet& snapshots,
-                                   Duration timeout) {
+// Returns their pool if the snapshots fit one command, and are in one pool that has
+// Command.delete_snapshot. Sets has_deleted_volume if the deletion may outdate a catalog entry.
+Result<std::optional<PoolLocator>> find_atomic_deletion_pool(Manager& manager,
+                                                             const SnapshotSet& snapshots,
+                                                             bool& has_deleted_volume,
+                                                             Duration timeout) {
   if (snapshots.volume_names_size() == 1 || snapshots.ByteSizeLong() > kMaxAtomicDeletionSize)
-    return false;
-  const auto pool = manager.catalog.locate_volume(snapshots.volume_names(0), timeout);
-  const auto contents = pool ? manager.pools.query_family(*pool, "", timeout) : forward_error(pool);
+    return std::nullopt;
+  const auto family = manager.catalog.fetch_family(
+      make_snapshot_name(snapshots.volume_names(0), snapshots.name()), timeout);
+  const auto contents =
+      family ? manager.pools.query_family(family->pool, "", timeout) : forward_error(family);
   if (!contents) return forward_error(contents);
   std::set<std::string> names(snapshots.volume_names().begin(), snapshots.volume_names().end());
   for (const proto::VolumeInfo& volume : contents->volumes()) names.erase(volume.name());
-  return names.empty() && contents->stores_manager_records();  // Both need feature level 3.
+  has_deleted_volume = !names.empty();
+  for (const proto::VolumeInfo& volume : contents->volumes())
+    names.erase(split_snapshot_name(volume.name()).first);
+  for (const std::string& name : contents->moving_names()) names.erase(name);
+  // Both need feature level 3.
+  if (!names.empty() || !contents->stores_manager_records()) return std::nullopt;
+  return family->pool;
 }
 
 // Deletes nothing unless each snapshot exists or was deleted by an earlier attempt of the request.
@@ -119,9 +129,18 @@ Result<ApiResponse> delete_snapshots(Manager& manager, const ApiRequest& request
               : is_done;
   if (!has_begun) return forward_error(has_begun);
   if (*is_done) return make_json_response();
-  if (!*has_begun && can_delete_atomically(manager, *snapshots, request.timeout).value_or(false)) {
-    return make_status_response(
-        manager.changes.execute_change(group_change, group_id, request.timeout));
+  if (!*has_begun) {
+    bool has_deleted_volume = false;
+    const auto pool =
+        find_atomic_deletion_pool(manager, *snapshots, has_deleted_volume, request.timeout);
+    if (!pool) return forward_error(pool);
+    if (pool->has_value()) {
+      const Status status = manager.changes.execute_change(group_change, group_id, request.timeout);
+      // The intent covers only the first entry. A reconciler corrects the others too.
+      if (status && has_deleted_volume)
+        std::ignore = manager.catalog.copy_names({**pool}, request.timeout);
+      return make_status_response(status);
+    }
   }
 
   std::vector<Change> changes;

@@ -24,7 +24,7 @@ Result<ApiResponse> send_to_manager(const ClusterConfig& config, const ManagerCo
   if (request.method != "GET") {
     message.headers[kRequestIdHeader] = request.id;
     message.headers["Content-Type"] = kJsonContentType;
-    message.body = format_json(request.body);
+    message.body = format_canonical_json(request.body);
   }
   const Address address = add_tls_options(config, manager.name, manager.address);
   auto result = send_http_request(address, timeout, std::move(message));

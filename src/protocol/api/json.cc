@@ -10,6 +10,10 @@ std::string format_json(const Json& value) {
   return value.dump(-1, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace);
 }
 
+std::string format_canonical_json(const Json& value) {
+  return nlohmann::json::parse(format_json(value)).dump();
+}
+
 Result<Json> parse_json_object(const std::string& text) {
   Json value = Json::parse(text, nullptr, /*allow_exceptions=*/false);
   if (value.is_object()) return value;

@@ -13,6 +13,8 @@ using Json = nlohmann::ordered_json;
 
 // Returns one line. Invalid UTF-8 is replaced.
 std::string format_json(const Json& value);
+// The same with sorted keys, so that equal objects give equal text.
+std::string format_canonical_json(const Json& value);
 Result<Json> parse_json_object(const std::string& text);
 
 // Reads the members of a JSON object, and keeps the first error. An absent or invalid member reads

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """With three or more pairs, a change needs only its own pool and a second pair.
 
 The data disks of pair0 stall, and a host fills the journal of its first pool. That pool still

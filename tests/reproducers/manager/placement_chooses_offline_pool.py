@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Placement chooses an online pool.
 
 Two shelves of pair0 are killed, and `status` reports its pools as offline. pair1 is healthy.
