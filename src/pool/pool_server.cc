@@ -1,5 +1,6 @@
 #include "pool/pool_server.h"
 
+#include "base/audit.h"
 #include "pool/access/host_guard.h"
 
 namespace pairstore {
@@ -45,6 +46,17 @@ PoolServer::PoolServer(Dependencies dependencies)
                 dependencies.logger),
       arbiter_(dependencies.pool, dependencies.state, sessions_, writer_, dependencies.logger),
       exports_(dependencies.clock, dependencies.state.get_exports()),
+      overlaps_({.clock = dependencies.clock,
+                 .hosts = dependencies.state.get_access().get_hosts(),
+                 .writer = writer_,
+                 .is_paused = [this] { return sessions_.is_paused(); },
+                 .on_command =
+                     [this, pool = dependencies.pool](const proto::Command& command) {
+                       exports_.record_command(command, /*client_id=*/0);
+                       record_audit_event({.pool_name = pool.get_pool().name,
+                                           .user_name = command.access().put_host().name(),
+                                           .action = "end the overlap of credentials"});
+                     }}),
       move_queries_({.pool = dependencies.pool,
                      .state = dependencies.state,
                      .store = dependencies.store,
@@ -187,6 +199,7 @@ void PoolServer::set_writes_paused(bool is_paused) {
 void PoolServer::handle_replication_progress() {
   replies_.send_ready_replies();
   checkpointer_.handle_commit();
+  overlaps_.update_deadlines();
 }
 
 }  // namespace pairstore

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pool/access/overlap_expiry.h"
 #include "pool/fence_reporter.h"
 #include "pool/moves/move_queries.h"
 #include "pool/requests/scheduler.h"
@@ -72,6 +73,7 @@ class PoolServer {
   HostSessions sessions_;
   WriterArbiter arbiter_;
   ExportTracker exports_;
+  OverlapExpiry overlaps_;
   MoveQueryHandler move_queries_;
   ComparisonTable comparisons_;
   PersistentReservationHandler persistent_reservations_;
