@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "ha/spare_space_request.h"
+#include "pool/moves/import_suspension.h"
 #include "protocol/disks.pb.h"
 #include "store/stripes/array_state.h"
 
@@ -116,7 +117,7 @@ Task<Status> Ownership::open_store() {
   return store_->open(mailbox_.get_record().store_root());
 }
 
-void Ownership::start_serving(ReplySink& reply_sink) {
+void Ownership::start_serving(ReplySink& reply_sink, bool has_loaded_pool) {
   const auto discard_index = [this](const Error& cause) {
     node_.replica.is_indexed = false;  // The next takeover's scan ends before the damaged record.
     end_epoch(cause);
@@ -141,6 +142,11 @@ void Ownership::start_serving(ReplySink& reply_sink) {
       !node_.pool.get_settings().upgrade.allow_duplicate_writes);
   lifetime.set_id_offset(mailbox_.get_record().id_offset());
   lifetime.set_seed(node_.runtime.generate_uuid().to_bytes());
+  if (has_loaded_pool) {
+    // The checkpoint that is requested below includes any generation that this seals.
+    JournalWriter writer(node_.replica.state, *replicator_, get_epoch(), lifetime, [] {});
+    suspend_imports(node_.replica.state.get_imports(), writer);
+  }
   server_ = std::make_unique<PoolServer>(PoolServer::Dependencies{
       .clock = node_.runtime,
       .pool = node_.pool,

@@ -32,8 +32,9 @@ class Ownership {
 
   // Requires that the mailbox's record has a majority under this epoch.
   Task<Status> open_store();
-  // Requires an open store and an indexed replica.
-  void start_serving(ReplySink& reply_sink);
+  // Requires an open store and an indexed replica. has_loaded_pool is false if the replica was
+  // indexed before this takeover.
+  void start_serving(ReplySink& reply_sink, bool has_loaded_pool);
 
   // Returns false if the mirror is lost or timeout passes first. Requires that writes are paused.
   Task<bool> wait_until_journal_committed(Duration timeout);

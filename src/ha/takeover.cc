@@ -272,8 +272,9 @@ Task<> restore_adopted_record(Mailbox& mailbox, const proto::MailboxRecord& adop
 }
 
 // Step 7.
-void serve_hosts(const NodeContext& node, Ownership& ownership, HostFrontEnd& hosts) {
-  ownership.start_serving(hosts);
+void serve_hosts(const NodeContext& node, Ownership& ownership, HostFrontEnd& hosts,
+                 bool has_loaded_pool) {
+  ownership.start_serving(hosts, has_loaded_pool);
   proto::OwnerAnnouncement announcement;
   announcement.set_is_owner(true);
   announcement.set_epoch(ownership.get_epoch());
@@ -336,6 +337,7 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
   trace.finish_phase("record");
 
   // Step 6: open the checkpoint, and apply the journal to it in memory.
+  const bool has_loaded_pool = !node.replica.is_indexed;
   Task<Status> load = load_pool(node, ownership, decode_position(adopted.checkpoint()), trace);
   status = co_await ownership.limit_wait_for_disks(std::move(load), standby.get_store_timeout());
   if (!status) {
@@ -348,7 +350,7 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
   trace.finish_phase("replay");
 
   // Step 7: serve, and announce the epoch to the hosts.
-  serve_hosts(node, ownership, hosts);
+  serve_hosts(node, ownership, hosts, has_loaded_pool);
   trace.finish_phase("resume");
   trace.log_event(ownership.get_epoch(), request.reason);
   record_probe("takeover.serving");

@@ -5,9 +5,11 @@
 
 namespace pairstore {
 
-inline constexpr uint32_t kMoveProtocolVersion = 3;
+inline constexpr uint32_t kMoveProtocolVersion = 4;
 // From this version on, a mover can copy volumes without temporary snapshots.
 inline constexpr uint32_t kLiveCopyProtocolVersion = 3;
+// From this version on, which needs feature level 4, the pools prepare for a revert of the move.
+inline constexpr uint32_t kSafeRevertProtocolVersion = 4;
 
 // Keeps a command below kMaxCommandSize.
 inline constexpr size_t kMaxNamesPerCommand = 200;
@@ -27,6 +29,18 @@ inline bool needs_third_feature_level(const proto::MoveCommand& command) {
          command.commit_export().has_item_count() || command.open_import().is_extension() ||
          command.put_image().is_withheld() || command.has_delete_withheld_snapshots() ||
          command.has_delete_withheld_images();
+}
+
+inline bool needs_fourth_feature_level(const proto::MoveCommand& command) {
+  return command.protocol_version() >= kSafeRevertProtocolVersion ||
+         command.has_suspend_imports() || command.has_resume_import() ||
+         command.has_abandon_import();
+}
+
+// For a MoveCommand, a MoveExport or an Import.
+template <typename Message>
+bool has_safe_revert(const Message& message) {
+  return message.protocol_version() >= kSafeRevertProtocolVersion;
 }
 
 // True for the complete image of a snapshot without limits, mappings or fences.

@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "manager/moves/concurrency.h"
 #include "manager/moves/image_plan.h"
+#include "manager/moves/mapped_hosts.h"
 #include "protocol/host_protocol.h"
 #include "runtime/condition.h"
 
@@ -225,6 +226,7 @@ Task<Result<ImageMap>> build_images(MoveContext& context) {
   if (!round) co_return forward_error(round);
   Status status = co_await check_groups_of_items(context.source.get_client(), context.volume_names,
                                                  round->items);
+  if (status) status = co_await synchronize_mapped_hosts(context, round->items);
   if (!status) co_return forward_error(status);
   if (round->is_live) {
     // find_changes must see every write that the log lacks.

@@ -55,6 +55,10 @@ Task<Status> copy_live_volumes(MoveContext& context, const ImageMap& images,
     while (!is_image_complete(image)) {
       const auto result = co_await find_current_changes(context, image);
       if (!result) co_return forward_error(result);
+      if (result->next_position() > image.item().size_bytes()) {
+        co_return make_error(ErrorCode::kNotFound, "volume '{}' has grown beyond {} bytes",
+                             image.item().name(), image.item().size_bytes());
+      }
       const Task<Status> copy =
           copy_in_steps(context, image, collect_changes(*result), log_copier, max_bytes_per_second);
       const Status status = co_await copy;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/client/pool_client.h"
+#include "protocol/feature_level.h"
 #include "protocol/move_rules.h"
 
 namespace pairstore {
@@ -19,11 +20,16 @@ class MoveEndpoint {
 
   [[nodiscard]] PoolClient& get_client() const { return *client_; }
   void set_round(uint64_t round) { round_ = round; }
+  // Selects the highest protocol version that a pool at that level stores.
+  void set_feature_level(FeatureLevel level) {
+    protocol_version_ =
+        level >= kFourthFeatureLevel ? kMoveProtocolVersion : kLiveCopyProtocolVersion;
+  }
 
   Task<Status> execute_command(proto::MoveCommand move_command) {
     move_command.set_move_id(move_id_);
     move_command.set_round(round_);
-    move_command.set_protocol_version(kMoveProtocolVersion);
+    move_command.set_protocol_version(protocol_version_);
     proto::Command command;
     *command.mutable_move() = std::move(move_command);
     return client_->execute_command(std::move(command));
@@ -47,6 +53,7 @@ class MoveEndpoint {
   std::unique_ptr<PoolClient> client_;
   uint64_t move_id_;
   uint64_t round_ = 0;
+  uint32_t protocol_version_ = kLiveCopyProtocolVersion;
 };
 
 }  // namespace pairstore

@@ -44,7 +44,11 @@ Task<Result<bool>> resolve_cutover(MoveContext& context, const MoveExport& state
   if (!status) co_return forward_error(status);
   const auto destination = co_await context.destination.send_query(make_list_moves_query());
   if (!destination) co_return forward_error(destination);
-  if (is_activated(state, *destination)) co_return true;
+  if (is_activated(state, *destination)) {
+    status = co_await resume_import(context, *destination);
+    if (!status) co_return forward_error(status);
+    co_return true;
+  }
 
   const PoolLocator& pool = is_in_doubt ? context.move.source : context.move.destination;
   command.mutable_revert_export()->set_reason(
@@ -53,6 +57,18 @@ Task<Result<bool>> resolve_cutover(MoveContext& context, const MoveExport& state
   status = co_await context.source.execute_command(command);
   if (!status) co_return forward_error(status);
   co_return false;
+}
+
+Task<Status> resume_import(MoveContext& context, const proto::MoveQueryResult& destination) {
+  if (destination.imports().empty() || !destination.imports(0).is_suspended()) co_return Status();
+  MoveCommand command;
+  command.set_resume_import(destination.imports(0).suspension_count());
+  const auto source = co_await context.source.send_query(make_list_moves_query());
+  if (!source) co_return forward_error(source);
+  if (source->exports().empty() || source->exports(0).state() == MoveExport::CANCELLED) {
+    co_return Status();
+  }
+  co_return co_await context.destination.execute_command(command);
 }
 
 Task<Status> finish_export(MoveContext& context) {
@@ -84,6 +100,7 @@ Task<Status> finish_export(MoveContext& context) {
 }
 
 Task<Status> discard_import(MoveContext& context) {
+  bool is_abandoned = context.move.is_destination_abandoned;
   if (!is_mutation_enabled("move-end-checkpoint")) {
     const auto source = co_await context.source.read_checkpointed_state();
     if (!source) co_return forward_error(source);
@@ -91,13 +108,27 @@ Task<Status> discard_import(MoveContext& context) {
       co_return make_error(ErrorCode::kUnavailable, "pool {} has lost the end of move {:016x}",
                            context.move.source.get_pool().name, context.move.id);
     }
+    if (!source->exports().empty()) {
+      is_abandoned = source->exports(0).state() == MoveExport::CANCELLED;
+    }
   }
+  co_return co_await close_import(context.destination, is_abandoned);
+}
+
+Task<Status> close_import(MoveEndpoint& destination, bool is_abandoned) {
   MoveCommand command;
   command.mutable_delete_withheld_images();
-  Status status = co_await delete_withheld_items(context.destination, command);
+  Status status = co_await delete_withheld_items(destination, command);
   if (!status) co_return status;
   command.mutable_discard_import();
-  status = co_await context.destination.execute_command(command);
+  if (is_abandoned) {
+    const auto listing = co_await destination.send_query(make_list_moves_query());
+    if (!listing) co_return forward_error(listing);
+    if (!listing->imports().empty() && has_safe_revert(listing->imports(0))) {
+      command.mutable_abandon_import();
+    }
+  }
+  status = co_await destination.execute_command(command);
   record_probe("move.import_discarded");
   co_return status;
 }

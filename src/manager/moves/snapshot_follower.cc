@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "manager/moves/concurrency.h"
+#include "manager/moves/mapped_hosts.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -63,6 +64,8 @@ Task<Status> SnapshotFollower::apply_changes(const ChangesByVolume& uncopied_cha
   }
   Status status =
       co_await check_groups_of_items(context_.source.get_client(), context_.volume_names, items);
+  for (const VolumeId id : changed_ids_) items.push_back(images_.at(id).item());
+  if (status) status = co_await synchronize_mapped_hosts(context_, items);
   if (status) status = co_await update_existing_images();
   for (const auto& entry : new_snapshots_) {
     if (!status || entry.second.empty()) continue;

@@ -43,6 +43,24 @@ bool has_ending_move(const proto::MoveQueryResult& listing, const MoveExport& st
          });
 }
 
+// Returns the activation that has brought one of names into the pool, or null. Its source reverts
+// the move if this pool is lost, which is safe only while no third pool has the volume.
+const proto::Import* find_activation(const proto::MoveQueryResult& listing, const NameSet& names) {
+  const auto activation = absl::c_find_if(listing.imports(), [&names](const proto::Import& move) {
+    return move.state() == proto::Import::ACTIVATED &&
+           absl::c_any_of(move.volume_names(),
+                          [&names](const std::string& name) { return names.contains(name); });
+  });
+  return activation == listing.imports().end() ? nullptr : &*activation;
+}
+
+std::string describe_wait(const proto::Import& activation) {
+  return fmt::format(
+      "the move waits until the previous one, from pool {0}, has ended; that needs "
+      "pool {0} online",
+      activation.source_pool_name());
+}
+
 using NameList = google::protobuf::RepeatedPtrField<std::string>;
 
 // Returns at least one page.
@@ -121,6 +139,7 @@ class Mover {
     const Status status = check_pool_version(context_.move.source, *listing);
     if (!status) co_return forward_error(status);
     context_.source_level = get_feature_level(*listing);
+    context_.source.set_feature_level(context_.source_level);
     if (!listing->exports().empty()) co_return listing->exports(0);
     // The source keeps a prepared move until it has ended, so an import that is not activated can
     // only be of a move that was cancelled or rolled back.
@@ -138,7 +157,8 @@ class Mover {
     context_.progress.set_total_bytes(state.progress().total_bytes());
     const Task<> reporter = report_periodically();
     const Task<> watcher = watch_destination();
-    Status status = co_await wait_for_destination(state);
+    Status status = co_await wait_for_previous_move();
+    if (status) status = co_await wait_for_destination(state);
     if (status) status = co_await run_round(state);
     while (!status && status.error().code == ErrorCode::kNotFound) {
       status = co_await run_round(state);
@@ -153,6 +173,21 @@ class Mover {
     co_return cancellation ? status : cancellation;
   }
 
+  Task<Status> wait_for_previous_move() {
+    const TimePoint deadline = context_.clock.get_time() + MoveEndpoint::kRequestTimeout;
+    while (true) {
+      const auto listing =
+          co_await context_.source.get_client().query_move(make_list_moves_query());
+      if (!listing) co_return forward_error(listing);
+      const proto::Import* activation = find_activation(*listing, context_.volume_names);
+      if (activation == nullptr) co_return Status();
+      if (context_.clock.get_time() >= deadline) {
+        co_return make_error(ErrorCode::kUnavailable, "{}", describe_wait(*activation));
+      }
+      co_await sleep_for(context_.clock, kReportInterval);
+    }
+  }
+
   Task<Status> wait_for_destination(const MoveExport& state) {
     const TimePoint deadline = context_.clock.get_time() + MoveEndpoint::kRequestTimeout;
     PoolClient& destination = context_.destination.get_client();
@@ -160,6 +195,7 @@ class Mover {
       const auto listing = co_await destination.query_move(make_list_moves_query());
       if (!listing) co_return forward_error(listing);
       context_.destination_level = get_feature_level(*listing);
+      context_.destination.set_feature_level(context_.destination_level);
       if (!has_ending_move(*listing, state) || context_.clock.get_time() >= deadline) {
         co_return check_pool_version(context_.move.destination, *listing);
       }
@@ -276,6 +312,16 @@ Task<Status> begin_export(MoveEndpoint& source, MoveCommand command, std::vector
   co_return status;
 }
 
+// The destination can restart while the end of the move waits for a slow checkpoint.
+Task<> resume_import_periodically(MoveContext& context) {
+  while (true) {
+    co_await sleep_for(context.clock, kReportInterval);
+    const auto listing = co_await context.destination.send_query(make_list_moves_query());
+    // The other task of this context reports a lasting error.
+    if (listing) std::ignore = co_await resume_import(context, *listing);
+  }
+}
+
 Task<Status> execute_once(MoveEndpoint endpoint, MoveCommand command) {
   const Status status = co_await endpoint.execute_command(std::move(command));
   co_await endpoint.close_session();
@@ -321,6 +367,9 @@ Task<Result<Move>> begin_move(Runtime& runtime, MoveRequest request) {
   const auto warning = co_await check_groups_of_volumes(source.get_client(), names);
   if (!warning) co_return forward_error(warning);
   move.warning = *warning;
+  if (const proto::Import* activation = find_activation(*listing, names)) {
+    move.warning += (move.warning.empty() ? "" : "; ") + describe_wait(*activation);
+  }
   const FeatureLevel level = get_feature_level(*listing);
   const auto pages = divide_names(names, move.source, level);
   if (!pages) co_return forward_error(pages);
@@ -346,9 +395,25 @@ Task<Result<proto::MoveProgress>> run_move(Runtime& runtime, Move move) {
 Task<Status> finish_move(Runtime& runtime, Move move, proto::MoveProgress progress) {
   MoveContext context(runtime, move);
   context.progress = std::move(progress);
-  Status status = co_await finish_export(context);
-  if (status) status = co_await discard_import(context);
+  Status status;
+  {
+    const Task<> watcher = resume_import_periodically(context);
+    status = co_await finish_export(context);
+    if (status) status = co_await discard_import(context);
+  }
+  if (status) {
+    // Until then, a rollback would leave the volumes suspended.
+    const auto destination = co_await context.destination.read_checkpointed_state();
+    if (!destination) status = forward_error(destination);
+  }
   co_await context.close_sessions();
+  co_return status;
+}
+
+Task<Status> end_orphaned_import(Runtime& runtime, Move move) {
+  MoveEndpoint destination(runtime, move.destination, move.id);
+  const Status status = co_await close_import(destination, move.is_destination_abandoned);
+  co_await destination.close_session();
   co_return status;
 }
 

@@ -12,6 +12,8 @@ struct Move {
   PoolLocator destination;
   uint64_t id = 0;
   std::string warning;  // For the operator, from begin_move().
+  // An operator has given up the destination's copy. Matters only if the source has no export.
+  bool is_destination_abandoned = false;
 };
 
 struct MoveRequest {
@@ -45,5 +47,9 @@ Task<Status> cancel_move(Runtime& runtime, const Move& move, std::string reason)
 // Returns the source's retained copy to service without asking the destination, which must never
 // serve again. Has no effect unless the export is in its cutover.
 Task<Status> force_revert(Runtime& runtime, const Move& move, std::string reason);
+
+// Ends the import of a move whose source has left the cluster, and ignores move.source. Activated
+// volumes stay in the destination, and a partial copy is deleted.
+Task<Status> end_orphaned_import(Runtime& runtime, Move move);
 
 }  // namespace pairstore

@@ -29,9 +29,18 @@ Task<Status> WriteLogCopier::catch_up(Duration final_pass_duration) {
 Task<Result<uint64_t>> WriteLogCopier::copy_logged_writes(Duration hold_duration) {
   Status status = co_await read_write_log(hold_duration);
   if (!status) co_return forward_error(status);
-  const auto changes_by_volume = std::exchange(uncopied_changes_, {});
+  auto changes_by_volume = std::exchange(uncopied_changes_, {});
   uint64_t written_bytes = 0;
-  for (const auto& [volume_id, changes] : changes_by_volume) {
+  for (auto& entry : changes_by_volume) {
+    ChangeSet& changes = entry.second;
+    // The sets do not keep the order of the log, so a written range may be a hole by now.
+    if (changes.zeroed_ranges.get_total_length() > 0) {
+      Result<ChangeSet> allocation =
+          co_await context_.copier.split_by_allocation(entry.first, changes.written_ranges);
+      if (!allocation) co_return forward_error(allocation);
+      changes.zeroed_ranges.add_set(allocation->zeroed_ranges);
+      changes.written_ranges = std::move(allocation->written_ranges);
+    }
     written_bytes += changes.written_ranges.get_total_length();
   }
   context_.progress.set_total_bytes(context_.progress.total_bytes() + written_bytes);

@@ -2,6 +2,7 @@
 #include <absl/strings/numbers.h>
 
 #include "config/topology.h"
+#include "manager/admin/pool_view.h"
 #include "manager/catalog/request_records.h"
 #include "manager/moves/snapshot_groups.h"
 #include "manager/routes/volume_queries.h"
@@ -12,6 +13,8 @@ namespace pairstore {
 namespace {
 
 using proto::MoveExport;
+
+constexpr Duration kMinInspectionTimeout = std::chrono::seconds(1);
 
 struct LocatedMove {
   PoolLocator source;
@@ -87,9 +90,18 @@ Result<uint64_t> reserve_move_id(Manager& manager, const ApiRequest& request,
                     move->source.get_pool().name);
 }
 
-Result<ApiResponse> make_move_response(const Result<LocatedMove>& move) {
+// A move counts as finished only once its destination no longer depends on its source.
+Json describe_requested_move(Manager& manager, LocatedMove move) {
+  if (move.state.state() == MoveExport::FINISHED &&
+      manager.moves.is_running(move.state.move_id())) {
+    move.state.set_state(MoveExport::COMMITTED);
+  }
+  return describe_move(move.source, move.state);
+}
+
+Result<ApiResponse> make_move_response(Manager& manager, const Result<LocatedMove>& move) {
   if (!move) return forward_error(move);
-  return make_json_response(describe_move(move->source, move->state));
+  return make_json_response(describe_requested_move(manager, *move));
 }
 
 // Prefers the destination of a move of the first volume, so that a repeated request finds that
@@ -155,7 +167,8 @@ Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
   if (!earlier_id) return forward_error(earlier_id);
   if (!earlier_id->empty()) {
     const Result<LocatedMove> earlier = fetch_move_by_id(manager, *earlier_id, request.timeout);
-    if (earlier || earlier.error().code != ErrorCode::kNotFound) return make_move_response(earlier);
+    if (earlier || earlier.error().code != ErrorCode::kNotFound)
+      return make_move_response(manager, earlier);
   }
   const auto source = locate_common_pool(manager, parameters.volume_names, request.timeout);
   if (!source) return forward_error(source);
@@ -178,7 +191,7 @@ Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
   manager.moves.start_move(*move);
   const Result<LocatedMove> started = fetch_move(manager, *source, move->id, request.timeout);
   if (!started) return forward_error(started);
-  Json description = describe_move(*source, started->state);
+  Json description = describe_requested_move(manager, *started);
   if (!move->warning.empty()) description["warning"] = move->warning;
   return make_json_response(description);
 }
@@ -202,7 +215,14 @@ Result<ApiResponse> list_moves(Manager& manager, const ApiRequest& request) {
 }
 
 Result<ApiResponse> show_move(Manager& manager, const ApiRequest& request) {
-  return make_move_response(fetch_requested_move(manager, request));
+  return make_move_response(manager, fetch_requested_move(manager, request));
+}
+
+Task<Result<PoolView>> inspect_destination(Runtime& runtime, PoolLocator pool) {
+  // The view takes several heartbeat intervals to notice an unreachable owner.
+  const Duration timeout = std::max<Duration>(kMinInspectionTimeout,
+                                              5 * pool.get_settings().detection.heartbeat_interval);
+  co_return co_await fetch_pool_view(runtime, pool, timeout);
 }
 
 Status check_destination_is_lost(Manager& manager, const MoveExport& state, Duration timeout) {
@@ -213,11 +233,28 @@ Status check_destination_is_lost(Manager& manager, const MoveExport& state, Dura
   }
   // The operator has given up a pool that is no longer in the cluster file.
   const Result<PoolLocator> pool = manager.catalog.find_member_pool(name);
-  if (!pool || !manager.pools.query_pool(*pool, state.volume_names(0), timeout)) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "pool {} is online and may have newer data; the move ends by itself, see "
-                    "`pairstore move list`",
-                    name);
+  if (!pool) return {};
+  const bool has_answered =
+      manager.pools.query_pool(*pool, state.volume_names(0), timeout).has_value();
+  const Result<PoolView> view = manager.pools.run_task<PoolView>(
+      [&](Runtime& runtime) { return inspect_destination(runtime, *pool); });
+  if (!view) return forward_error(view);
+  if (has_answered || view->is_owner_unreachable) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "pool {} is online and may have newer data; the move ends by itself once a "
+                      "manager reaches it, see `pairstore move list`",
+                      name);
+  }
+  // Only a controller that restarts withholds the copy.
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    const Result<proto::PoolStatus>& reply = view->replies[index];
+    if (!reply && !is_authentication_error(reply.error())) continue;
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "controller {} is running, so pool {} may serve the volumes again; stop both "
+                      "of its controllers first",
+                      view->get_controller_name(index), name);
+  }
+  return {};
 }
 
 // Sets the catalog first: if the revert then fails, the move is still listed for a retry.

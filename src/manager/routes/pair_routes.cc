@@ -64,6 +64,30 @@ Status check_imports_have_ended(Manager& manager, const PoolLocator& pool, Durat
   return {};
 }
 
+// A move that waits for a mover has no import yet. See MoveRunner::check_destination().
+Status check_no_export_targets(Manager& manager, const Membership& membership,
+                               const std::vector<PoolLocator>& destinations, Duration timeout) {
+  const std::vector<PoolLocator> sources = membership.list_member_pools();
+  const auto listings = manager.pools.query_moves(sources, make_list_moves_query(), timeout);
+  for (size_t index = 0; index < sources.size(); ++index) {
+    if (!listings[index]) {
+      return make_error(listings[index].error().code, "cannot list the moves to this pair: {}",
+                        listings[index].error().message);
+    }
+    for (const proto::MoveExport& move : listings[index]->exports()) {
+      const std::string& destination_name = move.destination().pool_name();
+      const auto is_destination = [&destination_name](const PoolLocator& pool) {
+        return pool.get_pool().name == destination_name;
+      };
+      if (std::ranges::none_of(destinations, is_destination)) continue;
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the move from pool {} to pool {} has not ended; see `pairstore move list`",
+                        sources[index].get_pool().name, destination_name);
+    }
+  }
+  return {};
+}
+
 // Requires that the pair is draining, so that no change that starts after the fence adds a volume.
 Status check_pair_is_empty(Manager& manager, const std::vector<PoolLocator>& pools,
                            Duration timeout) {
@@ -91,12 +115,15 @@ Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
   const auto pools = find_pair_pools(manager.cluster_file.load_config(), name);
   const Status status = manager.catalog.update_membership(
       [&](Membership& membership) -> Status {
+        const Membership previous = membership;
         const PairState state = std::exchange(membership.states[name], PairState::kUnused);
         // The operator has given up a pair that is no longer in the cluster file.
         if (!pools) return state == PairState::kUnused ? forward_error(pools) : Status();
         if (state == PairState::kUnused) return {};
         if (state == PairState::kDraining) {
-          return check_pair_is_empty(manager, *pools, request.timeout);
+          // In this order, a move that ends between the two checks has left its volumes here.
+          const Status idle = check_no_export_targets(manager, previous, *pools, request.timeout);
+          return idle ? check_pair_is_empty(manager, *pools, request.timeout) : idle;
         }
         return make_error(ErrorCode::kFailedPrecondition,
                           "{0} is {1}; run `pairstore pair drain {0}` first", name,

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "pool/moves/item_registrations.h"
 #include "protocol/volume_rules.h"
 
 namespace pairstore {
@@ -268,6 +269,7 @@ ExportTable::Operations ExportTable::start_round(MoveExport& move, const MoveCom
   if (status) status = catalog_.check_hidden_volume_count(move.volume_names_size());
   if (!status) return forward_error(status);
   move.set_round(move.round() + 1);
+  if (has_safe_revert(command)) move.set_protocol_version(command.protocol_version());
   clear_added_ids(move);
   const MoveCommand::StartRound& request = command.start_round();
   move.set_last_pinned_id(request.logs_snapshots() ? catalog_.get_last_volume_id() : 0);
@@ -438,11 +440,16 @@ void ExportTable::revert_export(ExportHandle move, const std::string& reason) {
   for (const MoveItem& item : std::exchange(*move->mutable_retained_items(), {})) {
     Volume volume;
     volume.ParseFromString(item.catalog_entry());
+    proto::VolumeAccess access = get_current_access(access_.get_hosts(), item);
     // The destination may have acknowledged writes to the volume before it lost them.
-    if (item.kind() == MoveItem::VOLUME)
+    if (item.kind() == MoveItem::VOLUME) {
       volume.set_content_id(volume.content_id() ^ move->move_id());
+      for (auto& mapping : *access.mutable_mappings()) {
+        if (has_safe_revert(*move)) mapping.set_needs_remap(true);
+      }
+    }
     catalog_.restore_volume(volume);
-    access_.restore_volume(volume.id(), item.access());
+    access_.restore_volume(volume.id(), std::move(access));
   }
   catalog_.set_moved(move->source_ids(), false);
   catalog_.set_moved(move->added_source_ids(), false);
@@ -481,7 +488,8 @@ std::vector<VolumeOperation> ExportTable::record_rollback(uint64_t data_generati
 void ExportTable::retain_volumes(MoveExport& move, const std::vector<const Volume*>& volumes) {
   for (const Volume* volume : volumes) {
     const VolumeId volume_id = volume->id();
-    *move.add_retained_items() = make_item(*volume, access_);
+    MoveItem& item = *move.add_retained_items() = make_item(*volume, access_);
+    if (has_safe_revert(move)) record_registrations(access_.get_hosts(), item);
     access_.remove_volume(volume_id);
     catalog_.remove_volume(volume_id);
   }

@@ -52,8 +52,9 @@ Status ExportTracker::check_command(const proto::Command& command) const {
   if (move.has_begin_export() || move.has_start_round() || move.has_open_import()) {
     return check_mover_version(move);
   }
-  if (move.has_release_snapshots()) {
-    return make_error(ErrorCode::kInvalidArgument, "only the pool's owner sends release_snapshots");
+  if (move.has_release_snapshots() || move.has_suspend_imports()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "only the pool's owner sends release_snapshots and suspend_imports");
   }
   if (!move.has_commit_export()) return {};
   if (Status status = exports_.check_round(move.move_id(), move.round()); !status) return status;

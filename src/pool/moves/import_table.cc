@@ -2,9 +2,11 @@
 
 #include <absl/algorithm/container.h>
 
+#include <ranges>
 #include <set>
 
 #include "base/test_hooks.h"
+#include "pool/moves/item_registrations.h"
 #include "protocol/move_rules.h"
 #include "protocol/volume_rules.h"
 
@@ -55,17 +57,28 @@ Status validate_item(const VolumeCatalog& catalog, const Import& move, const Mov
   return {};
 }
 
+bool is_name_free(const VolumeCatalog& catalog, const std::string& name) {
+  return !catalog.is_name_reserved(name) && catalog.get_digest(name).count == 0;
+}
+
+std::string make_abandoned_name(const VolumeCatalog& catalog, const std::string& name,
+                                uint64_t move_id) {
+  for (auto number = static_cast<uint32_t>(move_id >> 32U);; ++number) {
+    const std::string suffix = fmt::format("-abandoned-{:08x}", number);
+    std::string new_name = name.substr(0, kMaxVolumeNameLength - suffix.size()) + suffix;
+    if (is_name_free(catalog, new_name)) return new_name;
+  }
+}
+
 }  // namespace
 
 void ImportTable::load(const proto::PoolMetadata& metadata) {
   imports_.clear();
   activations_.clear();
   for (const Import& move : metadata.imports()) {
-    if (move.state() == Import::ACTIVATED) {
-      activations_[move.move_id()] = move;
-      continue;
-    }
-    imports_[move.move_id()] = move;
+    const bool is_activated = move.state() == Import::ACTIVATED;
+    (is_activated ? activations_ : imports_)[move.move_id()] = move;
+    if (is_activated && !move.is_suspended()) continue;
     for (const std::string& name : move.volume_names()) catalog_.set_name_reserved(name, true);
   }
 }
@@ -87,6 +100,25 @@ Status ImportTable::check_round(uint64_t move_id, uint64_t round) const {
   return make_error(ErrorCode::kStaleRequest, "import {:016x} is not in round {}", move_id, round);
 }
 
+bool ImportTable::has_suspendable_import() const {
+  return std::ranges::any_of(std::views::values(imports_), has_safe_revert<Import>) ||
+         std::ranges::any_of(std::views::values(activations_), has_safe_revert<Import>);
+}
+
+bool ImportTable::has_unsuspended_import() const {
+  const auto is_unsuspended = [](const auto& entry) {
+    return has_safe_revert(entry.second) && !entry.second.is_suspended();
+  };
+  return absl::c_any_of(imports_, is_unsuspended) || absl::c_any_of(activations_, is_unsuspended);
+}
+
+bool ImportTable::is_volume_suspended(VolumeId volume_id) const {
+  if (activations_.empty()) return false;
+  // Only a suspension reserves the name of a volume that is in the catalog.
+  const Volume* volume = catalog_.find_by_id(volume_id);
+  return volume != nullptr && catalog_.is_name_reserved(volume->name());
+}
+
 std::vector<MoveImage> ImportTable::list_images(const Import& move, VolumeId first_item_id,
                                                 size_t max_count) const {
   std::map<VolumeId, const MoveImage*> hidden_images;  // By item ID.
@@ -103,6 +135,7 @@ std::vector<MoveImage> ImportTable::list_images(const Import& move, VolumeId fir
       images.push_back(describe_withheld_image(move, index++));
     } else if (hidden != hidden_images.end()) {
       images.push_back(*(hidden++)->second);
+      images.back().mutable_item()->clear_registration_ids();
     } else {
       break;
     }
@@ -121,9 +154,14 @@ ImportTable::Operations ImportTable::apply_command(const proto::MoveCommand& com
     if (command.has_abort_import()) return {};
     return delete_withheld_images(entry->second, kMaxDeletionsPerCommand);
   }
-  if (command.has_discard_import()) {
-    activations_.erase(command.move_id());
-    return close_import(command.move_id(), /*is_activation=*/false);
+  if (command.has_discard_import() || command.has_abandon_import()) return discard_import(command);
+  if (command.has_suspend_imports()) {
+    suspend_imports();
+    return {};
+  }
+  if (command.has_resume_import()) {
+    resume_import(command.move_id(), command.resume_import());
+    return {};
   }
   if (const Status status = check_round(command.move_id(), command.round()); !status) {
     return forward_error(status);
@@ -152,6 +190,8 @@ ImportTable::Operations ImportTable::open_import(const proto::MoveCommand& comma
       return make_error(ErrorCode::kDataLoss,
                         "the destination pool was rolled back; move the volumes again");
     }
+    // The export was copying when this round started. The commit of an earlier one is impossible.
+    if (command.round() > entry->second.round()) entry->second.clear_is_suspended();
     if (command.round() >= entry->second.round()) {
       entry->second.set_protocol_version(command.protocol_version());
       entry->second.clear_reserved_bytes();
@@ -173,7 +213,7 @@ ImportTable::Operations ImportTable::open_import(const proto::MoveCommand& comma
   *move.mutable_volume_names() = names;
   move.set_round(command.round());
   move.set_protocol_version(command.protocol_version());
-  for (const std::string& name : names) catalog_.set_name_reserved(name, true);
+  for (const std::string& name : names) reserve_name(name);
   return {};
 }
 
@@ -188,15 +228,30 @@ ImportTable::Operations ImportTable::extend_import(const proto::MoveCommand& com
   if (!status) return forward_error(status);
   for (const std::string& name : new_names) {
     move.add_volume_names(name);
-    catalog_.set_name_reserved(name, true);
+    reserve_name(name);
   }
   return {};
+}
+
+void ImportTable::reserve_name(const std::string& name) {
+  catalog_.set_name_reserved(name, true);
+  for (auto& [move_id, activation] : activations_) {
+    auto& names = *activation.mutable_volume_names();
+    if (const auto entry = absl::c_find(names, name); entry != names.end()) names.erase(entry);
+  }
+}
+
+void ImportTable::set_item_access(const Import& move, const proto::VolumeAccess& access,
+                                  MoveItem& item) const {
+  *item.mutable_access() = access;
+  item.clear_registration_ids();
+  if (has_safe_revert(move)) record_registrations(access_.get_hosts(), item);
 }
 
 Status ImportTable::check_names_are_free(const std::vector<std::string>& names) const {
   for (const std::string& name : names) {
     if (Status status = validate_volume_name(name); !status) return status;
-    if (catalog_.is_name_reserved(name) || catalog_.get_digest(name).count > 0) {
+    if (!is_name_free(catalog_, name)) {
       return make_error(ErrorCode::kAlreadyExists,
                         "the destination already has a volume or snapshot named {}", name);
     }
@@ -216,7 +271,7 @@ ImportTable::Operations ImportTable::put_image(Import& move, const MoveImage& im
     existing.mutable_item()->set_kind(image.item().kind());
     existing.mutable_item()->set_name(image.item().name());
     existing.mutable_item()->set_catalog_entry(image.item().catalog_entry());
-    *existing.mutable_item()->mutable_access() = image.item().access();
+    set_item_access(move, image.item().access(), *existing.mutable_item());
     existing.set_copied_offset(image.copied_offset());
     if (image.is_withheld()) withhold_image(move, item_id);
     return {};
@@ -235,6 +290,8 @@ ImportTable::Operations ImportTable::put_image(Import& move, const MoveImage& im
   MoveImage& added = *move.add_images() = image;
   added.set_volume_id(operation.target_id);
   added.clear_is_withheld();
+  if (image.item().has_access())
+    set_item_access(move, image.item().access(), *added.mutable_item());
   if (image.is_withheld()) withhold_image(move, item_id);
   return std::vector{operation};
 }
@@ -308,14 +365,90 @@ ImportTable::Operations ImportTable::activate_import(uint64_t move_id) {
   if (entry == imports_.end()) return {};
   const Import& move = entry->second;
   // Under version 1 the source has deleted its copy, so the images are all that remains.
-  if (move.protocol_version() != 0) {
-    if (move.state() == Import::ABORTED) return {};
-    Import& activation = activations_[move_id];
-    activation.set_move_id(move_id);
-    activation.set_source_pool_name(move.source_pool_name());
-    activation.set_state(Import::ACTIVATED);
+  if (move.protocol_version() == 0) return close_import(move_id, /*is_activation=*/true);
+  if (move.state() == Import::ABORTED) return {};
+  Import& activation = activations_[move_id];
+  activation.set_move_id(move_id);
+  activation.set_source_pool_name(move.source_pool_name());
+  activation.set_state(Import::ACTIVATED);
+  if (has_safe_revert(move)) {
+    activation.set_protocol_version(move.protocol_version());
+    *activation.mutable_volume_names() = move.volume_names();
+    activation.set_suspension_count(move.suspension_count());
   }
-  return close_import(move_id, /*is_activation=*/true);
+  const bool is_suspended = has_safe_revert(move) && move.is_suspended();
+  Operations operations = close_import(move_id, /*is_activation=*/true);
+  set_suspended(activation, is_suspended);
+  return operations;
+}
+
+void ImportTable::suspend_imports() {
+  for (auto* moves : {&imports_, &activations_}) {
+    for (auto& [move_id, move] : *moves) {
+      if (!has_safe_revert(move)) continue;
+      record_probe("move.import_suspended");
+      move.set_suspension_count(move.suspension_count() + 1);
+      set_suspended(move, true);
+    }
+  }
+}
+
+void ImportTable::resume_import(uint64_t move_id, uint64_t suspension_count) {
+  for (auto* moves : {&imports_, &activations_}) {
+    const auto entry = moves->find(move_id);
+    if (entry != moves->end() && entry->second.suspension_count() == suspension_count) {
+      set_suspended(entry->second, false);
+    }
+  }
+}
+
+void ImportTable::set_suspended(Import& move, bool is_suspended) {
+  if (move.is_suspended() == is_suspended) return;
+  move.set_is_suspended(is_suspended);
+  if (move.state() != Import::ACTIVATED) return;
+  auto& names = *move.mutable_volume_names();
+  if (is_suspended) {
+    // Such a volume has been deleted, or another move has reserved its name.
+    const auto is_absent = [this](const std::string& name) {
+      return catalog_.get_digest(name).count == 0;
+    };
+    names.erase(std::remove_if(names.begin(), names.end(), is_absent), names.end());
+  }
+  for (const std::string& name : names) catalog_.set_name_reserved(name, is_suspended);
+}
+
+ImportTable::Operations ImportTable::discard_import(const proto::MoveCommand& command) {
+  auto activation = activations_.extract(command.move_id());
+  if (activation.empty()) return close_import(command.move_id(), /*is_activation=*/false);
+  set_suspended(activation.mapped(), false);
+  std::vector<VolumeOperation> operations;
+  if (!command.has_abandon_import()) return operations;
+  for (const std::string& name : activation.mapped().volume_names()) {
+    rename_abandoned_copy(name, command.move_id(), operations);
+  }
+  return operations;
+}
+
+void ImportTable::rename_abandoned_copy(const std::string& name, uint64_t move_id,
+                                        std::vector<VolumeOperation>& operations) {
+  record_probe("move.copy_abandoned");
+  const std::string new_name = make_abandoned_name(catalog_, name, move_id);
+  for (const Volume& stored : catalog_.select_volumes(name + kSnapshotSeparator)) {
+    Volume volume = stored;
+    volume.set_name(new_name + stored.name().substr(name.size()));
+    volume.clear_uuid();
+    volume.clear_limits();
+    access_.remove_volume(volume.id());
+    if (is_snapshot_name(volume.name())) {
+      catalog_.remove_volume(volume.id());
+      catalog_.restore_volume(volume);
+      continue;
+    }
+    const VolumeOperation clone = catalog_.add_hidden_volume(volume.id(), volume.size_bytes());
+    operations.push_back(clone);
+    operations.push_back(catalog_.remove_volume(volume.id()));
+    catalog_.publish_hidden_volume(clone.target_id, std::move(volume));
+  }
 }
 
 ImportTable::Operations ImportTable::close_import(uint64_t move_id, bool is_activation) {
@@ -331,7 +464,7 @@ ImportTable::Operations ImportTable::close_import(uint64_t move_id, bool is_acti
       continue;
     }
     publish_image(image);
-    access_.import_volume(image.volume_id(), image.item().access());
+    access_.import_volume(image.volume_id(), get_current_access(access_.get_hosts(), image.item()));
   }
   for (const std::string& name : entry.mapped().volume_names()) {
     catalog_.set_name_reserved(name, false);

@@ -24,6 +24,13 @@ class ImportTable {
   // Fails with kStaleRequest unless the import exists and is in that round.
   [[nodiscard]] Status check_round(uint64_t move_id, uint64_t round) const;
 
+  // True if suspend_imports would change an import. The second function ignores those that are
+  // suspended already.
+  [[nodiscard]] bool has_suspendable_import() const;
+  [[nodiscard]] bool has_unsuspended_import() const;
+  // True if the volume's reads and writes must wait for resume_import or abandon_import.
+  [[nodiscard]] bool is_volume_suspended(VolumeId volume_id) const;
+
   // Returns the import's images from first_item_id on, in ascending order.
   [[nodiscard]] std::vector<proto::MoveImage> list_images(const proto::Import& move,
                                                           VolumeId first_item_id,
@@ -51,6 +58,18 @@ class ImportTable {
   std::vector<VolumeOperation> delete_withheld_images(proto::Import& move, int max_count);
   Operations activate_import(uint64_t move_id);
   Operations close_import(uint64_t move_id, bool is_activation);
+  void suspend_imports();
+  void resume_import(uint64_t move_id, uint64_t suspension_count);
+  void set_suspended(proto::Import& move, bool is_suspended);
+  Operations discard_import(const proto::MoveCommand& command);
+  // Gives the volume and its snapshots new names and UUIDs. The volume also gets a new ID, so that
+  // the requests of its attached clients fail.
+  void rename_abandoned_copy(const std::string& name, uint64_t move_id,
+                             std::vector<VolumeOperation>& operations);
+  void set_item_access(const proto::Import& move, const proto::VolumeAccess& access,
+                       proto::MoveItem& item) const;
+  // A name that another move brings here no longer belongs to an earlier activation.
+  void reserve_name(const std::string& name);
 
   VolumeCatalog& catalog_;
   AccessControl& access_;

@@ -204,6 +204,9 @@ void add_moving_names(const PoolState& state, const std::string& selector,
     if (is_in_cutover(move)) add_names(move);
   }
   for (const auto& [move_id, move] : state.get_imports().get_imports()) add_names(move);
+  for (const auto& [move_id, move] : state.get_imports().get_activations()) {
+    if (move.is_suspended()) add_names(move);
+  }
 }
 
 void add_mapped_moving_names(const PoolState& state, std::string_view host_name,

@@ -6,6 +6,8 @@
 namespace pairstore {
 namespace {
 
+constexpr Duration kSuspensionPollInterval = std::chrono::milliseconds(100);
+
 // A request that accepts deferral waits at most this long for its volume's limit.
 constexpr Duration kMaxUndeferredDelay = std::chrono::milliseconds(20);
 constexpr Duration kYieldReportDuration = std::chrono::minutes(1);
@@ -200,6 +202,9 @@ Attempt Scheduler::try_start_request(QueuedRequest& request, VolumeLimit* limit,
   }
 
   // 3. The journal's drain rate, and a move of the volume.
+  if (dependencies_.state.get_imports().is_volume_suspended(context.request.volume_id)) {
+    return {Attempt::kSleep, now + kSuspensionPollInterval};
+  }
   if (cost.uses_journal && !is_urgent) {
     if (const auto attempt = check_journal(request, is_overtaking, is_heavy && cost.is_bulk_write))
       return *attempt;

@@ -52,6 +52,20 @@ def make_direct_view(cluster):
     return dataclasses.replace(cluster, host_file=path)
 
 
+def start_abandoned_destination(cluster):
+    """Start every node, and return the new name of the copy that the operator has given up."""
+    limit_checkpoints(cluster, "pair1", "0")
+    cluster.run_dev("up")
+
+    def list_names():
+        volumes = cluster.run_json("volume", "list")["volumes"]
+        return [volume["name"] for volume in volumes if volume["pool"] == "pair1-a-pool0"]
+
+    (name,) = wait_until(list_names, "the destination lists its copy")
+    assert name.startswith("data-abandoned-")
+    return name
+
+
 @pytest.mark.parametrize("state", ["committed", "in_doubt"])
 def test_operator_takes_the_volume_back_from_a_lost_destination(cluster, contents, state):
     start_move_and_wait_for_commit(cluster, "pair1" if state == "committed" else "pair0")
@@ -75,16 +89,16 @@ def test_host_never_reads_the_copy_of_a_destination_that_returns(cluster, conten
     start_move_and_wait_for_commit(cluster, "pair1")
     stop_controllers(cluster, "pair1")
     cluster.run(*FORCED_CANCELLATION)
+    abandoned_contents = dict(contents)
     overwrite_volume(cluster, contents)
-    limit_checkpoints(cluster, "pair1", "0")
-    assert "is used in both" in cluster.run_dev("up", expected_status=1).stderr
-    assert len(cluster.run_json("volume", "list")["volumes"]) == 2
+    copy_name = start_abandoned_destination(cluster)
     verify_contents(cluster, contents)
+    verify_contents(
+        cluster,
+        {name.replace("data", copy_name): data for name, data in abandoned_contents.items()})
 
     cluster.run_dev("kill", "manager")
-    socket_path = cluster.directory / "refused.sock"
-    refusal = cluster.run("attach", "data", "--socket", socket_path, expected_status=1)
-    assert "one must be deleted" in refusal.stderr
+    verify_contents(cluster, contents)
 
 
 def test_restored_catalog_does_not_prefer_an_abandoned_copy(cluster, contents):
@@ -96,8 +110,7 @@ def test_restored_catalog_does_not_prefer_an_abandoned_copy(cluster, contents):
     delete_prefix(cluster, "abandoned/")
     delete_prefix(cluster, "versions/abandoned/")
     write_keys(cluster, {"volumes/data": b"pair1-a-pool0"})
-    limit_checkpoints(cluster, "pair1", "0")
-    assert "is used in both" in cluster.run_dev("up", expected_status=1).stderr
+    start_abandoned_destination(cluster)
     verify_contents(cluster, contents)
 
 
@@ -106,22 +119,20 @@ def test_abandoned_copy_is_not_served_while_the_kept_one_is_offline(cluster, con
     stop_controllers(cluster, "pair1")
     cluster.run(*FORCED_CANCELLATION)
     overwrite_volume(cluster, contents)
-    limit_checkpoints(cluster, "pair1", "0")
-    cluster.run_dev("up", expected_status=1)
-    cluster.run("token", "create", "confirmation")  # Copies every record to the pools.
     cluster.run_dev("kill", "manager")
     stop_controllers(cluster, "pair0")
     delete_prefix(cluster, "")
-    cluster.run_dev("start", "manager")
-    refusal = cluster.run("volume", "show", "data", "--timeout", "1s", expected_status=1)
-    assert "pool pair0-a-pool0 did not answer" in refusal.stderr
+    limit_checkpoints(cluster, "pair1", "0")
+    cluster.run_dev("start", "manager", "pair1-a", "pair1-b")
+    cluster.wait_for_pools("pair1-a", state="online")
+    cluster.run("volume", "show", "data", "--timeout", "1s", expected_status=1)
 
-    cluster.run_dev("up", expected_status=1)
+    start_abandoned_destination(cluster)
     verify_contents(cluster, contents)
     for name in sorted(contents, reverse=True):
         cluster.run("snapshot" if "@" in name else "volume", "delete", name)
     cluster.run("catalog", "rebuild")
-    assert cluster.run_json("volume", "show", "data")["pool"] == "pair1-a-pool0"
+    assert "does not exist" in cluster.run("volume", "show", "data", expected_status=1).stderr
     assert not read_prefix(cluster, "abandoned/")
 
 

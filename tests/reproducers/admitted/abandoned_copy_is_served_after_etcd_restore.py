@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """An emptied etcd answers 503 until it has caught up, and a volume stays offline rather than
 silently rolling back.
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """The copy that `move cancel --accept-data-loss` gave up is served to iSCSI hosts.
 
 Promise (docs/moving-volumes.md): should the lost destination return, "hosts get the source's

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A gateway that followed a move resumes on the copy that the operator gave up.
 
 Promise: after an accepted data loss, attached hosts get errors until they attach again. No write

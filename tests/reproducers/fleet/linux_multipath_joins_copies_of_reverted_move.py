@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Linux's multipath device continues on the old data of a reverted move.
 
 Promise: after an accepted data loss, iSCSI hosts get errors until `volume map` is repeated. Hosts

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A move that returns to its source rolls an iSCSI host back without an error.
 
 Promise: after an accepted data loss, attached hosts get errors, NVMe and iSCSI hosts until

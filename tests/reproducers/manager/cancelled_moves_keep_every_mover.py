@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A cancelled move ends, and a manager runs 8 moves at a time.
 
 The data disks of pair0 stall. The operator tries to move 8 volumes off it, and cancels the moves.

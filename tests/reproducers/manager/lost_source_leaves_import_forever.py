@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """An interrupted move leaves no orphan, and its partial copy is deleted.
 
 pair0 is lost for good while a volume moves from it to pair1. The operator deletes pair0 from the

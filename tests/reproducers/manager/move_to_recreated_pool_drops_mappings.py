@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Mappings move with a volume, and its hosts follow without an error.
 
 pair1 is lost and gets empty disks, and the operator runs `pool create pair1 --recreate`, as the

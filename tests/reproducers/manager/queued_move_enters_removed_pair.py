@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`pair remove` refuses a pair that is not empty, and no move loses a volume.
 
 A manager runs 8 moves at a time. A ninth move, to pair2, waits. `pair drain pair2` and

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`host delete` removes the host's mappings, and a new host has no volume.
 
 A move is committed, and its destination is then lost. The host of the volume is deleted, and its

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A moving volume can be resized.
 
 The source has no space for a temporary snapshot, so the move copies the live volume. While it

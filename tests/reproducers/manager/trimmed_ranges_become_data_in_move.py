@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Holes stay holes, and a move reserves the space that it needs before it copies.
 
 While a volume with 8 MiB of data moves, its host writes 300 MiB of temporary data, 10 MiB at a

@@ -52,13 +52,15 @@ TEST_P(MoveMutationTest, FailsOnlyWithoutTheMechanism) {
 
 constexpr const char* kVolumesLost = "no pool has|unexpected error";
 constexpr const char* kVolumesDuplicated = "both pools have";
+// The source cancels an activated move, so the mover may rename the copy that hosts use.
+constexpr const char* kActivationCancelled = "both pools have|volume ID [0-9]+ does not exist";
 
 constexpr auto kMoveMutationScenarios = std::to_array<MoveMutationScenario>({
     {"move-source-retention", Pool::kDestination, "move.finish_started", kVolumesLost},
     {"move-destination-checkpoint", Pool::kDestination, "move.finished", kVolumesLost},
     {"move-import-abort", Pool::kDestination, "move.finish_started", "wrong read"},
-    {"move-doubt", Pool::kSource, "move.finish_started", kVolumesDuplicated},
-    {"move-prepare-checkpoint", Pool::kSource, "move.finish_started", kVolumesDuplicated},
+    {"move-doubt", Pool::kSource, "move.finish_started", kActivationCancelled},
+    {"move-prepare-checkpoint", Pool::kSource, "move.finish_started", kActivationCancelled},
     {"move-end-checkpoint", Pool::kSource, "move.import_discarded", kVolumesDuplicated},
 });
 
