@@ -154,7 +154,10 @@ Task<Result<VolumeDescription>> ClusterClient::claim_volume(
 }
 
 PoolClient& ClusterClient::get_volume_client(const VolumeDescription& volume) {
-  auto& client = volume_clients_[{volume.pool.get_pool().name, volume.id}];
+  // A client that starts in a move's destination would escape the fences of the source.
+  const std::string& uuid = volume.identity.uuid();
+  auto& client = volume_clients_[uuid.empty() ? std::pair(volume.pool.get_pool().name, volume.id)
+                                              : std::pair(uuid, VolumeId{0})];
   if (!client)
     client = create_volume_client(runtime_, pools_, volume.pool, volume.id,
                                   {volume.name, volume.identity});

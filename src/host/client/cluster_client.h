@@ -72,7 +72,7 @@ class ClusterClient {
   std::set<std::string> silent_pool_names_;
   std::shared_ptr<PoolClientSet> pools_ =
       std::make_shared<PoolClientSet>(runtime_, cluster_, options_.pool_options);
-  // The key is the pool name and the volume ID.
+  // The key is the UUID and 0, or for a pool of release 0.1.0, its name and the volume ID.
   std::map<std::pair<std::string, VolumeId>, std::unique_ptr<PoolClient>> volume_clients_;
 };
 

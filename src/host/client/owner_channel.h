@@ -28,6 +28,10 @@ class OwnerChannel {
 
   OwnerChannel(Runtime& runtime, const PoolLocator& pool, Callbacks callbacks);
 
+  // The credential of the connection to the owner, or without one, that of the next connection.
+  [[nodiscard]] CredentialId get_credential_id() const {
+    return owner_path_ == nullptr ? principal_.credential_id : owner_path_->credential_id;
+  }
   [[nodiscard]] bool has_owner() const { return owner_path_ != nullptr; }
   // The next three require has_owner().
   [[nodiscard]] size_t get_owner_index() const { return owner_path_->controller_index; }

@@ -277,12 +277,15 @@ class SessionClient final : public PoolClient {
   Task<Status> open_and_fence() {
     const ClientId expired_id = std::max(get_statistics().client_id, options_.last_older_client_id);
     dispatcher_.set_session(0, /*is_ready=*/false);
+    if (Status status = dispatcher_.check_credential(); !status) co_return status;
     Result<proto::SessionGrant> grant =
         co_await request_session(expired_id, options_.identity.has_value());
     if (options_.identity && is_identity_refused(grant)) {
       grant = co_await request_session(expired_id, /*states_identity=*/false);
     }
     if (!grant) co_return forward_error(grant);
+    // The request may have been resent on a new connection.
+    if (Status status = dispatcher_.check_credential(); !status) co_return status;
     if (first_client_id_ == 0) first_client_id_ = grant->client_id();
     if (grant->accepts_identity()) dispatcher_.enable_binding();
 

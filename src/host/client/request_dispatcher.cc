@@ -111,6 +111,16 @@ Task<> RequestDispatcher::wait_for_completions() {
   run_completions();
 }
 
+// A session survives a rotation with an overlap. Any other change of the credential ends it, and
+// the pool then no longer has the fences of this process under the new credential.
+Status RequestDispatcher::check_credential() const {
+  if (!session_credential_id_ || session_credential_id_ == channel_.get_credential_id()) return {};
+  return make_error(ErrorCode::kFenced,
+                    "the session in pool {} has ended and credential {} has been replaced, so it "
+                    "may have been revoked; restart this process",
+                    pool_name_, format_credential_id(*session_credential_id_));
+}
+
 Error RequestDispatcher::make_timeout_error(Duration timeout) const {
   return {ErrorCode::kTimeout,
           fmt::format("no answer from pool {} within {}: {}; see 'pairstore status'", pool_name_,
@@ -187,6 +197,10 @@ void RequestDispatcher::handle_success(Request& request, ByteSpan payload) {
     *operation.reply = copy_bytes(payload);
   }
   stall_detector_.record_activity();
+  const bool is_first_grant =
+      !session_credential_id_ && operation.opcode == HostOpcode::kOpenSession;
+  if (operation.needs_session || is_first_grant)
+    session_credential_id_ = channel_.get_credential_id();
   binder_.handle_success(request);
   window_.finish_request(request, {});
 }

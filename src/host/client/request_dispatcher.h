@@ -47,6 +47,8 @@ class RequestDispatcher {
 
   [[nodiscard]] const Status& get_status() const { return status_; }
   [[nodiscard]] bool is_session_ready() const { return is_session_ready_; }
+  // Fails with kFenced if the credential has changed since a session last worked.
+  [[nodiscard]] Status check_credential() const;
   [[nodiscard]] Error make_timeout_error(Duration timeout) const;
   [[nodiscard]] PoolClientStatistics get_statistics() const;
 
@@ -83,6 +85,7 @@ class RequestDispatcher {
   Status status_;
   ClientId client_id_ = 0;
   bool is_session_ready_ = false;
+  std::optional<CredentialId> session_credential_id_;  // Under which a session last worked.
   // Earlier requests were sent before the session last became ready.
   uint64_t ready_sequence_number_ = 0;
   uint64_t resend_count_ = 0;

@@ -212,6 +212,21 @@ Status VolumeClaim::check_fences(const Volume& volume, const WriterSession& writ
                     format_holder_name(writer.identity), volume.name());
 }
 
+Status VolumeClaim::check_other_paths(const Volume& volume, const WriterIdentity& initiator) const {
+  if (last_writer == initiator || writers.contains(initiator)) return {};
+  for (const auto& [scope, fence] : fences) {
+    if (fence.is_lifted() || scope.boot_id == 0 || !scope.has_same_machine(initiator) ||
+        compare_writers(scope, "", initiator, "") != WriterMatch::kSameBoot) {
+      continue;
+    }
+    return make_error(ErrorCode::kReservationConflict,
+                      "this path may belong to {1}, which has been fenced from volume '{0}'; stop "
+                      "that machine, and run 'pairstore volume unfence {0} {1}'",
+                      volume.name(), format_scope_name(scope));
+  }
+  return {};
+}
+
 Status VolumeClaim::check_writer_count(const Volume& volume, const WriterIdentity& writer) const {
   if (writers.size() + fences.size() < kMaxWriterCount || writer.is_anonymous() ||
       writers.contains(writer) || fences.contains(writer)) {

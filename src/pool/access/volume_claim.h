@@ -101,6 +101,9 @@ struct VolumeClaim {
                                     const WriterSession& writer) const;
   [[nodiscard]] Status check_fences(const Volume& volume, const WriterSession& writer,
                                     bool lifts_fence) const;
+  // Refuses an initiator that may be a fenced boot on its path to the other controller.
+  [[nodiscard]] Status check_other_paths(const Volume& volume,
+                                         const WriterIdentity& initiator) const;
   [[nodiscard]] Status check_writer_count(const Volume& volume, const WriterIdentity& writer) const;
 
   Writer& insert_writer(ClaimRules rules, const WriterIdentity& identity);

@@ -106,9 +106,16 @@ bool WriterClaims::is_new_writer(VolumeId volume_id, ClientId client_id) const {
          !volumes_by_client_.contains({client_id, volume_id});
 }
 
+Status WriterClaims::check_fences(const Volume& volume, const VolumeClaim& claim,
+                                  const WriterSession& writer, bool lifts_fence) const {
+  Status status = claim.check_fences(volume, writer, lifts_fence);
+  if (!status || !has_strict_fences_ || !writer.identity.is_stock()) return status;
+  return claim.check_other_paths(volume, writer.identity);
+}
+
 Status WriterClaims::check_write(const Volume& volume, const WriterSession& writer) const {
   const VolumeClaim& claim = get_claim(volume.id());
-  Status status = claim.check_fences(volume, writer, /*lifts_fence=*/false);
+  Status status = check_fences(volume, claim, writer, /*lifts_fence=*/false);
   if (!status || volumes_by_client_.contains({writer.client_id, volume.id()})) return status;
   // Only a move writes a hidden volume, and any manager may continue that move.
   if (volume.name().empty() && writer.identity.is_administrator()) return {};
@@ -128,7 +135,7 @@ std::vector<WriterIdentity> WriterClaims::list_other_boots(const Volume& volume,
                                                            const WriterSession& writer) const {
   const VolumeClaim& claim = get_claim(volume.id());
   std::vector<WriterIdentity> boots;
-  if (!claim.check_fences(volume, writer, /*lifts_fence=*/false) ||
+  if (!check_fences(volume, claim, writer, /*lifts_fence=*/false) ||
       (has_strict_fences_ && !claim.check_writer_count(volume, writer.identity)) ||
       (!claim.is_shared && claim.find_other_holder(get_rules(), writer) == nullptr)) {
     return boots;
@@ -189,7 +196,7 @@ Status WriterClaims::attach_writer(const Volume& volume, const WriterSession& wr
   VolumeClaim& claim = get_mutable_claim(volume.id());
   const bool lifts_fence = command.is_forced() || rules == ClaimRules::kFirstRelease ||
                            is_mutation_enabled("host-fence");
-  Status status = claim.check_fences(volume, writer, lifts_fence);
+  Status status = check_fences(volume, claim, writer, lifts_fence);
   if (status) status = claim.check_writer_count(volume, writer.identity);
   if (status && command.is_forced()) status = check_exclusive(volume);
   if (!status) return status;
@@ -415,6 +422,10 @@ void WriterClaims::fence_holder(VolumeId volume_id, const WriterIdentity& holder
       successor != nullptr && successor->identity.host_name == holder.host_name;
   if (!is_own_host && !holder.is_administrator()) {
     fence_scope(volume_id, {.host_name = holder.host_name}, exempt_id);
+    // A forced attach with the host's file lifts that fence, and an initiator reconnects by itself.
+    if (has_strict_fences_ && holder.is_stock()) {
+      fence_scope(volume_id, make_stock_scope(holder.host_name), exempt_id);
+    }
   } else if (!is_own_host ||
              (!holder.is_anonymous() && !holder.has_same_machine(successor->identity))) {
     fence_scope(volume_id,

@@ -98,6 +98,9 @@ class WriterClaims {
 
  private:
   VolumeClaim& get_mutable_claim(VolumeId volume_id);
+  // VolumeClaim::check_fences(), which from feature level 4 covers an initiator's other path too.
+  [[nodiscard]] Status check_fences(const Volume& volume, const VolumeClaim& claim,
+                                    const WriterSession& writer, bool lifts_fence) const;
   // Adds client_ids to destination, which belongs to claim, and enforces kMaxExpiredClientCount.
   void merge_expired_clients(const ClientIdSet& client_ids, ClientIdSet& destination,
                              VolumeClaim& claim) const;
