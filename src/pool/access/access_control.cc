@@ -123,7 +123,13 @@ proto::VolumeAccess AccessControl::describe_exported_volume(VolumeId volume_id) 
     access.clear_persistent_reservation();  // So that a pool below level 3 accepts the volume.
   }
   for (auto& mapping : *access.mutable_mappings()) mapping.clear_lun();
-  for (auto& writer : *access.mutable_writers()) writer.clear_expired_client_ids();
+  for (auto& writer : *access.mutable_writers()) {
+    writer.clear_expired_client_ids();
+    const WriterIdentity identity = get_stored_identity(writer, writer.name());
+    if (claims_.has_strict_fences() && identity.is_anonymous()) {
+      writer.set_peer_address(claims_.get_claim(volume_id).writers.at(identity).peer_address);
+    }
+  }
   for (auto& fence : *access.mutable_fences()) fence.clear_unaffected_client_ids();
   return access;
 }
@@ -561,8 +567,13 @@ void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access
   access.clear_writer_client_ids();
   for (proto::VolumeAccess::Writer& writer : *access.mutable_writers()) {
     writer.clear_client_ids();
-    writer.clear_peer_address();
-    if (writer.has_identity()) writer.mutable_identity()->clear_controller_mask();
+    // An export has the address only of a writer without a machine, which nothing else identifies.
+    if (!claims_.has_strict_fences()) writer.clear_peer_address();
+    // An initiator with one address for both controllers has no other path to be confused with.
+    const bool has_one_address =
+        claims_.has_strict_fences() && writer.identity().controller_mask() == kBothControllersMask;
+    if (writer.has_identity() && !has_one_address)
+      writer.mutable_identity()->clear_controller_mask();
     const WriterIdentity identity = get_stored_identity(writer, writer.name());
     if (has_typed_writers()) {
       *access.add_follower_scopes() = encode_writer_identity(identity.get_boot_scope());
