@@ -81,7 +81,7 @@ Task<TakeoverRequest> Coordinator::stand_by() {
     if (!request) request = standby_.decide_takeover();
     if (request) co_return *request;
 
-    const Status& readiness = standby_.get_readiness();
+    const Status& readiness = standby_.get_takeover_status();
     const bool is_offline = !readiness && (get_record().current_owner() == node_.get_name() ||
                                            standby_.find_partner_failure());
     const bool is_current = replica_.is_indexed && standby_.get_mailbox_status() &&
@@ -100,6 +100,7 @@ std::optional<TakeoverRequest> Coordinator::decide_operator_takeover() {
   takeover->request.observed_epoch = get_record().epoch();
   Status status = node_.check_pool_created(get_record());
   if (status) status = check_takeover_allowed(node_, get_record(), takeover->request);
+  if (status && !takeover->request.may_omit_absent_nodes) status = standby_.get_partner_wait();
   if (status) return takeover->request;
   takeover->result = forward_error(status);
   condition_.notify_all();
@@ -127,7 +128,7 @@ Task<> Coordinator::own_pool(const TakeoverRequest& request) {
   const proto::MailboxRecord last_record = ownership_->get_mailbox().get_record();
   ended_epoch_ = ownership_->get_epoch();
   ownership_.reset();
-  if (replica_.is_outdated) discard_outdated_replica(last_record);
+  if (replica_.is_outdated || replica_.is_unverified) discard_outdated_replica(last_record);
   is_handover_requested_ = false;
   standby_.resume(served_record, cause);
   partner_.publish_status();
@@ -201,8 +202,8 @@ void Coordinator::discard_outdated_replica(const proto::MailboxRecord& record) {
     ring.truncate_suffix(committed);
     ring.erase_next_header();
   }
-  replica_.journal.revoke_journal_id(node_.runtime);
-  replica_.is_indexed = replica_.is_outdated = false;
+  if (replica_.is_outdated) replica_.journal.revoke_journal_id(node_.runtime);
+  replica_.is_indexed = replica_.is_outdated = replica_.is_unverified = false;
   hosts_.set_pool_state(nullptr);
 }
 

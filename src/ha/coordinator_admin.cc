@@ -75,7 +75,7 @@ proto::PoolStatus Coordinator::get_status() const {
   if (!is_serving()) {
     status.set_is_awaiting_creation(standby_.get_mailbox_status() && get_record().epoch() == 0);
     status.set_takeover_obstacle(standby_.describe_obstacle());
-    if (const Status& readiness = standby_.get_readiness(); !readiness) {
+    if (const Status& readiness = standby_.get_takeover_status(); !readiness) {
       status.set_takeover_obstacle_code(std::to_underlying(readiness.error().code));
     }
     for (size_t index = 0; index < kShelfCount; ++index) {
@@ -160,9 +160,12 @@ Task<Result<TakeoverResult>> Coordinator::take_over(const proto::AdminRequest::T
     co_return make_error(ErrorCode::kUnavailable, "another takeover request is in progress");
   }
   const auto takeover = std::make_shared<OperatorTakeover>();
-  takeover->request = {.reason = "requested by an operator",
-                       .from_disk_log = options.from_disk_log(),
-                       .accept_data_loss = options.accept_data_loss()};
+  takeover->request = {
+      .reason = "requested by an operator",
+      .from_disk_log = options.from_disk_log(),
+      .accept_data_loss = options.accept_data_loss(),
+      .may_omit_absent_nodes = options.from_disk_log() || options.accept_data_loss()};
+  if (takeover->request.may_omit_absent_nodes) standby_.stop_waiting_for_absent_nodes();
   operator_takeover_ = takeover;
   notify_change();
   co_await condition_.wait_until(

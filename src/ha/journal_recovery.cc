@@ -234,9 +234,12 @@ bool has_partner_restarted(const NodeContext& node) {
          !partner->is_journal_indexed();
 }
 
-Task<Result<JournalPosition>> merge_selected_copies(
-    const NodeContext& node, ShelfReservation& reservation, const proto::MailboxRecord& record,
-    std::optional<JournalPosition> fallback, bool has_current_id, PartnerRange partner_range) {
+Task<Result<JournalPosition>> merge_selected_copies(const NodeContext& node,
+                                                    ShelfReservation& reservation,
+                                                    const proto::MailboxRecord& record,
+                                                    std::optional<JournalPosition> fallback,
+                                                    bool has_current_id, bool may_omit_copies,
+                                                    PartnerRange partner_range) {
   JournalRing& ring = node.replica.get_ring();
   const JournalPosition committed = decode_position(record.committed());
   const JournalPosition log_start =
@@ -288,7 +291,7 @@ Task<Result<JournalPosition>> merge_selected_copies(
   } else {
     complete = co_await check_log_tail(
         node, record, log_disks, required,
-        classify_partner_journal(node, record, partner_range, partner_copy));
+        classify_partner_journal(node, record, partner_range, partner_copy), may_omit_copies);
   }
   if (!complete) co_return forward_error(complete);
   co_return required;
@@ -300,14 +303,14 @@ Task<Result<JournalPosition>> merge_journal_copies(const NodeContext& node,
                                                    ShelfReservation& reservation,
                                                    const proto::MailboxRecord& record,
                                                    std::optional<JournalPosition> fallback,
-                                                   bool has_current_id) {
+                                                   bool has_current_id, bool may_omit_copies) {
   if (!has_current_id) co_await wait_for_starting_partner(node, record);
   PartnerRange partner_range = PartnerRange::kAll;
   // Each read from the partner could take a second, and the log disks almost always suffice.
   if (node.health.is_link_unsound()) {
     record_probe("recovery.skips_slow_partner");
     const Result<JournalPosition> required = co_await merge_selected_copies(
-        node, reservation, record, fallback, has_current_id, PartnerRange::kNone);
+        node, reservation, record, fallback, has_current_id, may_omit_copies, PartnerRange::kNone);
     const JournalRing& ring = node.replica.get_ring();
     if (ring.contains(decode_position(record.committed()))) {
       // A power loss can also have erased the last record from both log disks.
@@ -317,7 +320,7 @@ Task<Result<JournalPosition>> merge_journal_copies(const NodeContext& node,
     }
   }
   co_return co_await merge_selected_copies(node, reservation, record, fallback, has_current_id,
-                                           partner_range);
+                                           may_omit_copies, partner_range);
 }
 
 }  // namespace pairstore

@@ -33,7 +33,8 @@ std::optional<JournalPosition> find_logged_position(const JournalRing& ring,
 // Completes the replica's scanned ring, record by record, from the rest of its own memory, the log
 // disks and the partner's journal. Returns a position such that the ring has every committed record
 // if it contains that position: record.committed(), or fallback if no chain reaches it.
-// has_current_id says that every committed record was written to this journal.
+// has_current_id says that every committed record was written to this journal. may_omit_copies is
+// as for check_log_tail().
 //
 // Fails, after merging what could be read, if fewer than two log disks answer, and with kDataLoss
 // if a committed record may follow the ring's head.
@@ -41,6 +42,6 @@ Task<Result<JournalPosition>> merge_journal_copies(const NodeContext& node,
                                                    ShelfReservation& reservation,
                                                    const proto::MailboxRecord& record,
                                                    std::optional<JournalPosition> fallback,
-                                                   bool has_current_id);
+                                                   bool has_current_id, bool may_omit_copies);
 
 }  // namespace pairstore

@@ -29,6 +29,8 @@ struct Replica {
   std::optional<Duration> checkpoint_duration;
   // The process was reverted to an earlier state, and may have appended records to it since.
   bool is_outdated = false;
+  // That may have happened, and only the partner's journal can tell.
+  bool is_unverified = false;
 };
 
 }  // namespace pairstore

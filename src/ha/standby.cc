@@ -3,6 +3,7 @@
 #include "base/test_hooks.h"
 #include "ha/journal_recovery.h"
 #include "ha/ownership_record.h"
+#include "ha/recovery/absent_partner.h"
 #include "journal/position_encoding.h"
 
 namespace pairstore {
@@ -93,6 +94,7 @@ Task<> Standby::poll_mailbox() {
   // The record becomes visible to the partner only together with its evaluation.
   Status readiness = co_await evaluate_readiness(*record);
   readiness_ = std::move(readiness);
+  partner_wait_ = evaluate_partner_wait(*record);
   mailbox_status_ = {};
   if (record->epoch() != record_.epoch()) deferral_deadline_.reset();
   record_ = std::move(*record);
@@ -143,7 +145,7 @@ std::optional<TakeoverRequest> Standby::decide_takeover() {
     }
     return std::nullopt;
   }
-  if (now < next_attempt_time_ || !node_.check_pool_created(record_) ||
+  if (now < next_attempt_time_ || !node_.check_pool_created(record_) || !partner_wait_ ||
       lacks_partner_shelf_versions()) {
     return std::nullopt;
   }
@@ -167,6 +169,7 @@ std::optional<TakeoverRequest> Standby::decide_takeover_of_unserved_pool() {
   if (!reason) return std::nullopt;
   return TakeoverRequest{.reason = std::move(*reason),
                          .observed_epoch = record_.epoch(),
+                         .may_omit_absent_nodes = may_omit_absent_nodes_,
                          .detection_time = get_detection_time()};
 }
 
@@ -197,6 +200,7 @@ void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Er
   if (record) {
     record_ = *record;
     readiness_ = {};
+    may_omit_absent_nodes_ = false;
     store_timeout_factor_ = 1;
     bypass_backoff_factor_ = 0;
     next_bypass_time_ = node_.runtime.get_time();
@@ -229,7 +233,7 @@ void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Er
 }
 
 std::string Standby::describe_obstacle() const {
-  if (!readiness_) return readiness_.error().message;
+  if (const Status& status = get_takeover_status(); !status) return status.error().message;
   const bool needs_logged_records = !has_current_journal_id(node_, record_) && record_.epoch() != 0;
   size_t log_disk_count = 0;
   for (size_t index = 0; index < kShelfCount; ++index) {
@@ -275,6 +279,7 @@ void Standby::accept_mirror(std::unique_ptr<MirrorReceiver> receiver,
   }
   if (status) {
     receiver_ = std::move(receiver);
+    may_omit_absent_nodes_ = false;
     takeover_error_.reset();
     // During a false alert the next takeover would start at once, and be preempted again.
     if (node_.partner.get_alert()) return;
@@ -285,12 +290,27 @@ void Standby::accept_mirror(std::unique_ptr<MirrorReceiver> receiver,
   }
 }
 
-Status Standby::check_shelves(const proto::MailboxRecord& record) const {
+ShelfStates Standby::get_shelf_states() const {
   ShelfStates states;
   for (size_t index = 0; index < kShelfCount; ++index) {
     states[index] = reader_.get_shelf_state(index);
   }
-  return check_data_reachable(node_, record, states);
+  return states;
+}
+
+Status Standby::evaluate_partner_wait(const proto::MailboxRecord& record) const {
+  if (may_omit_absent_nodes_) return {};
+  const std::optional<proto::PeerStatus>& partner = node_.partner.get_recent_status();
+  const bool is_merged = partner && partner->incarnation() == merged_partner_incarnation_;
+  const Status status =
+      check_partner_not_needed(node_, record, get_shelf_states(), is_merged ? &*partner : nullptr);
+  const bool is_starting =
+      node_.runtime.get_time() < start_time_ + node_.get_settings().detection.peer_timeout;
+  return !status && is_starting ? make_starting_error() : status;
+}
+
+Status Standby::check_shelves(const proto::MailboxRecord& record) const {
+  return check_data_reachable(node_, record, get_shelf_states());
 }
 
 Task<Status> Standby::evaluate_readiness(const proto::MailboxRecord& record) {
@@ -408,9 +428,8 @@ bool Standby::is_partner_serving(Epoch epoch) const {
 bool Standby::is_mailbox_silent() const {
   const PartnerMonitor& partner = node_.partner;
   Duration timeout = partner.get_running_owner_timeout();
-  // Only this journal could expose a reverted owner, which waits no longer for the takeover.
-  if (is_in_sync(record_) && !record_.is_disk_log_complete() &&
-      !is_mutation_enabled("fixed-safety-timeouts")) {
+  // Only this journal could expose a reverted owner, which in earlier releases waits no longer.
+  if (is_in_sync(record_) && !record_.is_disk_log_complete()) {
     timeout = std::min(timeout, std::max(partner.get_stream_timeout(), kMaxAdaptiveTimeout));
   }
   if (const auto silence = partner.get_node_silence()) {

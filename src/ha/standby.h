@@ -28,6 +28,8 @@ class Standby {
   // How long the next takeover waits for the store while a disk is unavailable.
   [[nodiscard]] Duration get_store_timeout() const;
 
+  // Holds until this controller serves or mirrors the pool, so that it covers repeated attempts.
+  void stop_waiting_for_absent_nodes() { may_omit_absent_nodes_ = true; }
   // Step 2 of a takeover.
   void stop_mirroring();
   // An epoch of this controller has ended. record is the last one that it wrote, if it served.
@@ -39,8 +41,15 @@ class Standby {
   [[nodiscard]] const Status& get_mailbox_status() const { return mailbox_status_; }
   // Fails with the reason why this controller could not take the pool without an operator.
   [[nodiscard]] const Status& get_readiness() const { return readiness_; }
-  // Returns the readiness error, or else why this controller could commit no write after a
-  // takeover. Empty if there is neither.
+  // Fails while a takeover must wait for the partner. That is no part of the readiness, which
+  // decides between the two once both run.
+  [[nodiscard]] const Status& get_partner_wait() const { return partner_wait_; }
+  // Returns the readiness, or the wait for the partner if nothing else prevents the next attempt.
+  [[nodiscard]] const Status& get_takeover_status() const {
+    return !partner_wait_ && (readiness_ || takeover_error_) ? partner_wait_ : readiness_;
+  }
+  // Returns the error of get_takeover_status(), or else why this controller could commit no write
+  // after a takeover. Empty if there is neither.
   [[nodiscard]] std::string describe_obstacle() const;
   // Describes the evidence that the partner does not serve the pool, if there is any.
   [[nodiscard]] std::optional<std::string_view> find_partner_failure() const;
@@ -53,6 +62,8 @@ class Standby {
   // True while the partner may know of a rollback of the shelves that record_ is from.
   [[nodiscard]] bool lacks_partner_shelf_versions() const;
   void accept_mirror(std::unique_ptr<MirrorReceiver> receiver, const proto::MailboxRecord& record);
+  [[nodiscard]] ShelfStates get_shelf_states() const;
+  [[nodiscard]] Status evaluate_partner_wait(const proto::MailboxRecord& record) const;
   [[nodiscard]] Status check_shelves(const proto::MailboxRecord& record) const;
   Task<Status> evaluate_readiness(const proto::MailboxRecord& record);
   [[nodiscard]] std::optional<std::string> decide_as_owner();
@@ -79,6 +90,8 @@ class Standby {
   proto::MailboxRecord record_;
   Status mailbox_status_;
   Status readiness_;
+  Status partner_wait_;
+  bool may_omit_absent_nodes_ = false;
   std::optional<JournalPosition> scanned_checkpoint_;
   // Why the last attempt to take the pool failed, if repeating it is unlikely to help.
   std::optional<Error> takeover_error_;

@@ -132,6 +132,15 @@ Task<Result<proto::MailboxRecord>> reserve_epoch(const NodeContext& node, Owners
   const auto has_required_shelves = [&] { return check_shelves().has_value(); };
   co_await ownership.wait_for_shelves(has_required_shelves);
   if (const Status reachable = check_shelves(); !reachable) co_return forward_error(reachable);
+  // Without a current journal, step 4 needs every log disk that is in use.
+  const auto has_log_shelves = [&] {
+    std::bitset<kShelfCount> shelves(adopted.excluded_log_shelf_mask());
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      if (mailbox.get_reservation().get_shelf_state(index)) shelves.set(index);
+    }
+    return shelves.all() || adopted.epoch() == 0 || has_current_journal_id(node, adopted);
+  };
+  if (!request.may_omit_absent_nodes) co_await ownership.wait_for_shelves(has_log_shelves);
   co_return adopted;
 }
 
@@ -150,7 +159,7 @@ std::optional<JournalPosition> find_usable_fallback(const NodeContext& node,
 // Step 4. Leaves the ring with every record that can be found after the checkpoint, and fails with
 // kDataLoss if a committed one may be missing.
 Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
-                             const proto::MailboxRecord& adopted) {
+                             const proto::MailboxRecord& adopted, const TakeoverRequest& request) {
   Replica& replica = node.replica;
   const JournalPosition checkpoint = decode_position(adopted.checkpoint());
   const bool is_current = has_current_journal_id(node, adopted);
@@ -172,9 +181,10 @@ Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
   }
 
   record_probe("takeover.reads_disk_log");
-  const Result<JournalPosition> required = co_await merge_journal_copies(
-      node, mailbox.get_reservation(), adopted,
-      find_usable_fallback(node, adopted, intact.has_value()), is_current);
+  const Result<JournalPosition> required =
+      co_await merge_journal_copies(node, mailbox.get_reservation(), adopted,
+                                    find_usable_fallback(node, adopted, intact.has_value()),
+                                    is_current, request.may_omit_absent_nodes);
   if (!required) co_return forward_error(required);
   if (replica.get_ring().contains(*required)) co_return Status();
   co_return check_journal_complete(node, adopted);
@@ -308,7 +318,7 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
   trace.finish_phase("fence");
 
   // Step 4: find the end of the journal, and make sure that nothing before it is missing.
-  status = co_await recover_journal(node, mailbox, adopted);
+  status = co_await recover_journal(node, mailbox, adopted, request);
   if (!status && status.error().code != ErrorCode::kDataLoss) co_return forward_error(status);
   const bool has_lost_data = !status;
   if (has_lost_data) {
@@ -321,6 +331,10 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
     node.replica.is_indexed = false;
     status = discard_abandoned_records(ring, adopted);
     if (!status) co_return forward_error(status);
+  }
+  if (has_lost_data && may_have_discarded_records(ring, adopted)) {
+    node.replica.is_indexed = false;
+    ring.truncate_suffix(ring.get_tail());
   }
   TakeoverResult result;
   if (has_lost_data) {

@@ -14,6 +14,8 @@ struct TakeoverRequest {
   Epoch observed_epoch = 0;
   bool from_disk_log = false;
   bool accept_data_loss = false;
+  // An operator has chosen not to wait for nodes that merely might hold a newer write.
+  bool may_omit_absent_nodes = false;
   // From the first sign of the owner's failure to the decision. Zero if there was no failure.
   Duration detection_time{};
 

@@ -126,6 +126,8 @@ def test_both_controllers_down(cluster, workload, first, second, has_default_tim
         assert pool["epoch"] > 0
 
     cluster.run_dev("start", first)
+    if "sync = false" in cluster.config_path.read_text():
+        cluster.continue_without(second)
     workload.wait_for_progress()
     cluster.run_dev("start", second)
     cluster.run("giveback", second)

@@ -96,4 +96,5 @@ def test_log_disks_with_different_damaged_writes_complete_each_other(pair: Isola
     for index, log_path in enumerate(write_and_cut_power(pair, data).values()):
         flip_payload_bit(log_path, 3 + 3 * index)
     pair.start_nodes(OWNER, *SHELVES)
+    pair.cluster.continue_without(CONTROLLERS[1])
     assert read_writes(pair) == data

@@ -96,5 +96,6 @@ def test_power_cut_reads_only_lost_journal_pages(pair: IsolatedPair, load: Recor
                 journal.write(bytes(MIB // 4))
         read_bytes = count_disk_bytes(pair, SHELVES, "log_read")
         pair.start_nodes(OWNER)
+        pair.cluster.continue_without(PARTNER)
         pair.wait_for_owner(OWNER)
         assert count_disk_bytes(pair, SHELVES, "log_read") - read_bytes >= MIB

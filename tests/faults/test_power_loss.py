@@ -1,4 +1,7 @@
-"""With journal.sync, machines lose power under load, and the pools return with no command."""
+"""With journal.sync, machines lose power under load, and no acknowledged write is lost.
+
+The pools return with no command, unless a node that may hold a newer write stays absent.
+"""
 
 import shutil
 import time
@@ -52,6 +55,7 @@ def test_one_controller_recovers_from_repeated_site_outages(
     cut_power([*CONTROLLERS, *SHELVES])
     for _ in range(2):
         pair.start_nodes(first, f"{first}-watchdog", *SHELVES)
+        pair.cluster.continue_without(PARTNER if first == OWNER else OWNER)
         load.wait_for_writes()
         cut_power([first, *SHELVES])
     pair.restore_redundancy()
@@ -62,6 +66,7 @@ def test_both_controllers_and_one_shelf_lose_power(
         pair: IsolatedPair, load: RecordedLoad, cut_power: CutPower) -> None:
     cut_power([*CONTROLLERS, SHELVES[0]])
     pair.start_nodes(*CONTROLLERS, *WATCHDOGS)
+    pair.cluster.continue_without(OWNER)
     load.verify(is_service_promised=False)
 
 
@@ -84,6 +89,7 @@ def test_handovers_without_a_checkpoint_keep_the_log(
     cut_power([*CONTROLLERS, *SHELVES])
     pair.throttle_shelves("0")
     pair.start_nodes(OWNER, *SHELVES[1:])
+    pair.cluster.continue_without(PARTNER)
     load.verify(is_service_promised=False)
 
 
@@ -103,6 +109,7 @@ def test_idle_pools_return(pair: IsolatedPair, cut_power: CutPower) -> None:
     pair.cluster.wait_for_pools(journal_used_bytes=0)
     cut_power([*CONTROLLERS, *SHELVES])
     pair.start_nodes(PARTNER, *SHELVES)
+    pair.cluster.continue_without(OWNER)
     pair.cluster.wait_for_pools(state="online", current_owner=PARTNER)
     assert "idle" in pair.cluster.run("volume", "list").stdout
 
@@ -126,6 +133,8 @@ def test_one_log_disk_is_lost_with_the_power(
     if not is_replaced:
         path.with_suffix(".old").rename(path)
     pair.throttle_shelves("0")
+    pair.start_nodes(*SHELVES, *CONTROLLERS)
+    pair.cluster.continue_without(OWNER)
     pair.restore_redundancy()
     load.verify(is_service_promised=False)
 
@@ -163,6 +172,7 @@ def test_owner_with_sync_protects_writes_of_a_former_owner_without_it(
     cut_power([*CONTROLLERS, *SHELVES])
     pair.throttle_shelves("0")
     pair.start_nodes(OWNER, *SHELVES)
+    pair.cluster.continue_without(PARTNER)
     load.verify(is_service_promised=False)
 
 

@@ -102,6 +102,12 @@ class Cluster:
     def stop(self) -> None:
         self.run_dev("down")
 
+    def continue_without(self, controller: str) -> None:
+        """Wait until a pool waits for an absent node, and let the partner of controller go on."""
+        wait_until(lambda: any("can rule out a newer write" in pool["reason"]
+                               for pool in self.get_pools()), "a pool waits for an absent node")
+        assert "rolled back" not in self.run("takeover", controller, "--from-disk-log").stdout
+
     def create_volume(self, name: str, size: str = "64M", controller: str = "pair0-a") -> str:
         self.run("volume", "create", name, "--size", size, "--controller", controller)
         return name

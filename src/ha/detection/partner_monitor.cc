@@ -88,7 +88,6 @@ const std::optional<proto::PeerStatus>& PartnerMonitor::get_status() const {
 }
 
 bool PartnerMonitor::is_presumed_running() const {
-  if (is_mutation_enabled("fixed-safety-timeouts")) return get_status() && !get_alert();
   if (!status_ || is_exit_reported()) return false;
   return !get_alert() ||
          runtime_.get_time() - reported_state_time_ < settings_.watchdog.hang_timeout;
@@ -140,8 +139,7 @@ Duration PartnerMonitor::get_peer_timeout() const {
 
 // A reverted owner with a fixed timeout does not wait for a longer one.
 Duration PartnerMonitor::get_stream_timeout() const {
-  if (!settings_.detection.is_peer_timeout_adaptive ||
-      (!is_partner_adaptive_ && !is_mutation_enabled("fixed-safety-timeouts"))) {
+  if (!settings_.detection.is_peer_timeout_adaptive || !is_partner_adaptive_) {
     return settings_.detection.peer_timeout;
   }
   return std::clamp(2 * echo_.timeout, stream_timeout_.get_timeout(runtime_.get_time()),

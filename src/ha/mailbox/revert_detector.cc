@@ -16,7 +16,6 @@ namespace {
 // When its timeout expires, a running partner connects again or fences this controller. The wait
 // covers the longest timeout that a partner with "auto" applies to it, and then those steps.
 Duration get_partner_wait(const Settings::Detection& detection) {
-  if (is_mutation_enabled("fixed-safety-timeouts")) return 2 * detection.peer_timeout;
   if (detection.is_peer_timeout_adaptive) return kMaxAdaptiveTimeout + kDefaultPeerTimeout;
   return 2 * std::max(detection.peer_timeout, kDefaultPeerTimeout);
 }
@@ -259,11 +258,6 @@ bool RevertDetector::is_log_disk_awaited() {
 // Without the disk log, only the partner has the commits since the last mailbox write.
 bool RevertDetector::is_partner_awaited() const {
   if (last_unlogged_version_ < confirmed_version_ || has_surviving_session()) return false;
-  // A hang can end before the wait does.
-  if (node_.partner.is_exit_reported() ||
-      (node_.partner.get_alert() && is_mutation_enabled("fixed-safety-timeouts"))) {
-    return false;
-  }
   return node_.partner.get_heartbeat_count() == partner_heartbeat_count_ ||
          node_.partner.find_standby_status(reservation_.get_epoch()) == nullptr;
 }
@@ -293,7 +287,16 @@ void RevertDetector::admit_verified_sessions() {
   }
   if (is_verified && is_partner_awaited()) {
     if (!partner_deadline_) partner_deadline_ = now + get_partner_wait(detection);
-    is_verified = now >= partner_deadline_;
+    if (now >= partner_deadline_) {
+      // A takeover then continues the wait, as after a restart.
+      node_.replica.is_unverified = true;
+      callbacks_.on_revert({.code = ErrorCode::kUnavailable,
+                            .message = fmt::format("every shelf session of {} has ended, and {} "
+                                                   "does not answer to rule out a revert",
+                                                   node_.get_name(), node_.get_partner_name())});
+      return;
+    }
+    is_verified = false;
   }
   if (is_verified) partner_deadline_.reset();
   for (size_t index = 0; index < kShelfCount; ++index) {

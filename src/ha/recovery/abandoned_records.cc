@@ -56,6 +56,12 @@ bool has_abandoned_records(const JournalRing& ring, const proto::MailboxRecord& 
   return is_abandoned(ring.get_head(), record) && !is_mutation_enabled("abandoned-records");
 }
 
+bool may_have_discarded_records(const JournalRing& ring, const proto::MailboxRecord& record) {
+  const Epoch epoch = ring.get_head().epoch;
+  const auto& ends = record.adopted_epoch_ends();
+  return epoch < record.data_loss_epoch() && (ends.empty() || epoch < ends.rbegin()->epoch());
+}
+
 Status discard_abandoned_records(JournalRing& ring, const proto::MailboxRecord& record) {
   record_probe("recovery.discarded_abandoned_records");
   const std::optional<JournalPosition> end = find_prefix_end(

@@ -18,4 +18,8 @@ bool has_abandoned_records(const JournalRing& ring, const proto::MailboxRecord& 
 // Truncates ring before the first such record. Fails if the search meets a damaged record.
 Status discard_abandoned_records(JournalRing& ring, const proto::MailboxRecord& record);
 
+// True if the ring ends before an earlier rollback, in an epoch that the record does not list.
+// Nothing then shows which of its records that rollback has discarded.
+bool may_have_discarded_records(const JournalRing& ring, const proto::MailboxRecord& record);
+
 }  // namespace pairstore

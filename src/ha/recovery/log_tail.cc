@@ -9,6 +9,8 @@
 
 #include "base/test_hooks.h"
 #include "ha/mirror/disk_log_writer.h"
+#include "ha/ownership_record.h"
+#include "ha/recovery/absent_partner.h"
 #include "ha/recovery/record_evidence.h"
 #include "journal/position_encoding.h"
 
@@ -222,6 +224,26 @@ bool needs_partner_journal(const TailSummary& tails, PartnerJournal partner_jour
   std::unreachable();
 }
 
+// A log disk can lose every trace of a record, so a copy that was not read can always hold one.
+// The loss of an owner beside a stale mirror must not need a command, so that journal is exempt.
+Status check_no_copy_omitted(const NodeContext& node, const proto::MailboxRecord& record,
+                             const TailSummary& tails, PartnerJournal partner_journal) {
+  if (!tails.absent_shelf_names.empty()) {
+    record_probe("recovery.waits_for_log_disk");
+    return make_error(ErrorCode::kDataLoss,
+                      "{0} has no current journal, so only the log disk of {1} can rule out a "
+                      "newer write; start {1} with its original log disk, or if that is lost, run "
+                      "`pairstore takeover {2} --from-disk-log`",
+                      node.get_name(), fmt::join(tails.absent_shelf_names, " or "),
+                      node.get_partner_name());
+  }
+  if (is_in_sync(record) && (partner_journal == PartnerJournal::kAbsent ||
+                             partner_journal == PartnerJournal::kReadFailed)) {
+    return make_partner_wait_error(node, node.get_name() + " has no current journal");
+  }
+  return {};
+}
+
 }  // namespace
 
 Status check_log_majority(const proto::MailboxRecord& record, const LogDisks& disks) {
@@ -283,7 +305,7 @@ Task<> search_log_tails(LogDisks& disks, uint64_t offset) {
 
 Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord& record,
                             LogDisks& disks, JournalPosition required,
-                            PartnerJournal partner_journal) {
+                            PartnerJournal partner_journal, bool may_omit_copies) {
   if (is_mutation_enabled("log-tail-check")) co_return Status();
   const TailBounds bounds = make_tail_bounds(node.replica.get_ring(), record, required);
   const TailSummary tails = co_await scan_log_tails(node, disks, bounds);
@@ -321,6 +343,10 @@ Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord&
         "the disk log is damaged or torn at LSN {0}, and an intact copy may be in the journal of "
         "{1}; start {1}, or if it is lost, run `pairstore takeover {2} --accept-data-loss`",
         next_lsn, node.get_partner_name(), record.current_owner());
+  }
+  if (!may_omit_copies) {
+    const Status status = check_no_copy_omitted(node, record, tails, partner_journal);
+    if (!status) co_return status;
   }
   if (tails.possible_copy_count > tails.absent_shelf_names.size()) {
     record_probe("recovery.torn_tail");

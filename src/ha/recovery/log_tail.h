@@ -30,10 +30,11 @@ enum class PartnerJournal : uint8_t {
 
 // Fails with kDataLoss if a committed record follows the head of the replica's ring, or if one may
 // and a copy that cannot be read could hold it. The ring contains required, the newest position
-// that the mailbox shows to be committed.
+// that the mailbox shows to be committed. Unless may_omit_copies is set, it also fails if a copy
+// cannot be read and no other shows a later record.
 Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord& record,
                             LogDisks& disks, JournalPosition required,
-                            PartnerJournal partner_journal);
+                            PartnerJournal partner_journal, bool may_omit_copies);
 
 // Does most of the search of check_log_tail() before a merge from offset, which then reads nothing
 // beyond the end of the log.

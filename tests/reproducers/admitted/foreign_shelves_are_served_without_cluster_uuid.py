@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A read returns the latest acknowledged write, and disks of another installation are never
 written.
 

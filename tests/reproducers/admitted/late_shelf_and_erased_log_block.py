@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Recovery finds a record that is intact on any log disk, or waits for the absent copy.
 
 Case: every machine loses power right after a write is acknowledged, so neither journal's page is

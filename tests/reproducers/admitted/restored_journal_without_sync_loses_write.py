@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Without journal.sync, a restored old journal is recognized, and only --accept-data-loss rolls
 back.
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A restored journal or shelf is recognized through any reachable node that saw the newer state,
 and only --accept-data-loss rolls back.
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Volumes stay offline rather than silently rolling back.
 
 Case: pair0-b and shelf2 lose power, and a write is acknowledged and checkpointed by pair0-a, shelf0

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A write that a rollback has discarded never returns.
 
 Case: without journal.sync, and with data disks that are too slow for a checkpoint. Both controllers

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Recovery finds a record that is intact in any journal, and a timeout never causes a wrong answer.
 
 Case: the owner loses power right after a write is acknowledged, and the partner is paused with the

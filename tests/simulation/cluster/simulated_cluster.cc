@@ -4,6 +4,7 @@
 
 #include "config/topology.h"
 #include "manager/admin/admin_client.h"
+#include "runtime/condition.h"
 
 namespace pairstore::simulation {
 namespace {
@@ -89,6 +90,23 @@ Task<Status> SimulatedCluster::take_over_from_disk_log(size_t controller_index) 
   proto::AdminRequest request;
   request.mutable_take_over()->set_from_disk_log(true);
   return send_admin_request(controller_index, request);
+}
+
+void SimulatedCluster::continue_without_stopped_partners() {
+  operator_task_ = end_waits_for_stopped_partners();
+}
+
+Task<> SimulatedCluster::end_waits_for_stopped_partners() {
+  while (true) {
+    co_await sleep_for(get_operator_process(), kPollInterval);
+    for (size_t index = 0; index < kControllerCount; ++index) {
+      const std::string obstacle = get_controller(index).get_status().takeover_obstacle();
+      if (!get_controller(1 - index).is_running() &&
+          obstacle.contains("can rule out a newer write")) {
+        std::ignore = co_await take_over_from_disk_log(index);
+      }
+    }
+  }
 }
 
 Task<Status> SimulatedCluster::accept_data_loss(size_t controller_index) {

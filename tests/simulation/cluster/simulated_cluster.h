@@ -49,6 +49,9 @@ class SimulatedCluster {
   Task<Status> send_admin_request(size_t controller_index, proto::AdminRequest request);
   Task<Status> hand_over(size_t source_index);
   Task<Status> take_over_from_disk_log(size_t controller_index);
+  // From now on, an operator requests that of a controller whose partner is stopped, whenever it
+  // waits for an absent node without any trace of a newer write.
+  void continue_without_stopped_partners();
   Task<Status> accept_data_loss(size_t controller_index);
   void set_pair_link_cut(bool is_cut);
   // Cuts the controller off from its partner and the shelves, but not from hosts.
@@ -66,11 +69,14 @@ class SimulatedCluster {
   bool wait_until_healthy();
 
  private:
+  Task<> end_waits_for_stopped_partners();
+
   ClusterConfig config_;
   World world_;
   Process& operator_process_;
   std::deque<SimulatedShelf> shelves_;
   std::deque<SimulatedController> controllers_;
+  Task<> operator_task_;
 };
 
 // Creates a volume and returns its ID.

@@ -38,14 +38,8 @@ void damage_log_disk(RunContext& context, size_t shelf_index) {
   // A blank disk holds no record, and a shelf rightly refuses to label a file that is not blank.
   if (is_all_zero(file.read_bytes(0, kDiskLabelSize))) return;
   const uint64_t capacity = record.journal_capacity_bytes();
-  const Bytes log = file.read_bytes(kDiskLabelSize, capacity);
-  LastLogRecord last = find_last_log_record(log, decode_position(record.committed()));
-  // The last header is kept, because nothing tells a disk without it from one that never had it. It
-  // may be lost only if every majority's mailbox record shows that it was committed.
-  if (last.offset == last.end_offset) {
-    last = find_last_log_record(log,
-                                decode_position(read_durable_record(context.cluster).committed()));
-  }
+  const LastLogRecord last = find_last_log_record(file.read_bytes(kDiskLabelSize, capacity),
+                                                  decode_position(record.committed()));
   Random& random = context.random;
   for (int count = random.choose_value({1, 1, 3}); count > 0; --count) {
     // The mailbox does not show the loss of a record after its committed position.

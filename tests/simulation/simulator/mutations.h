@@ -15,7 +15,6 @@ inline constexpr auto kMutations = std::to_array<Mutation>({
     "disk-log-wait",
     "disk-pool-check",
     "duplicate-table",
-    "fixed-safety-timeouts",
     "hang-backoff",
     "host-fence",
     "journal-acknowledged-position",

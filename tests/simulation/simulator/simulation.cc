@@ -103,8 +103,8 @@ std::optional<size_t> Simulation::find_controller_with_torn_tail() {
 }
 
 // With journal.sync, or with both journals intact, the pool must return without an operator. The
-// exception is a torn record whose other log copy is damaged or gone: it looks like a committed
-// one.
+// exception is a log disk that is damaged or gone: it can be the only one with a committed
+// record.
 void Simulation::restore_service(const DamageBudget& damage) {
   const std::set<size_t>& damaged_journals = damage.get_damaged_journals();
   if (damaged_journals.empty() || wait_for_owner()) return;
@@ -113,7 +113,7 @@ void Simulation::restore_service(const DamageBudget& damage) {
     accept_data_loss(*index);  // Every acknowledged write must remain.
     return;
   }
-  if (context_.profile.is_journal_synced()) return;
+  if (context_.profile.is_journal_synced() && !damage.has_damaged_shelf()) return;
   for (size_t index = 0; index < kControllerCount; ++index) {
     const Status status = context_.world.run_task(context_.cluster.take_over_from_disk_log(index));
     if (status) {
@@ -122,7 +122,7 @@ void Simulation::restore_service(const DamageBudget& damage) {
     }
     context_.logger.log_info("takeover from the disk log failed: {}", status.error().message);
   }
-  if (wait_for_owner()) return;
+  if (context_.profile.is_journal_synced() || wait_for_owner()) return;
   is_rollback_allowed_ = damaged_journals.size() == kControllerCount;
   if (is_rollback_allowed_) accept_data_loss(context_.random.draw_below(kControllerCount));
 }

@@ -5,19 +5,6 @@
 #include "shelf/server/disk_set.h"
 
 namespace pairstore::simulation {
-namespace {
-
-// The newest is first.
-std::vector<proto::MailboxRecord> read_sorted_records(SimulatedCluster& cluster) {
-  std::vector<proto::MailboxRecord> records(kShelfCount);
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    records[index] = read_stored_record(cluster.get_shelf(index));
-  }
-  std::ranges::stable_sort(records, std::greater(), get_record_version);
-  return records;
-}
-
-}  // namespace
 
 proto::MailboxRecord read_stored_record(SimulatedShelf& shelf) {
   const std::string path = shelf.get_disk_path("mailbox");
@@ -37,11 +24,12 @@ void write_stored_record(SimulatedShelf& shelf, const proto::MailboxRecord& reco
 }
 
 proto::MailboxRecord read_newest_record(SimulatedCluster& cluster) {
-  return read_sorted_records(cluster).front();
-}
-
-proto::MailboxRecord read_durable_record(SimulatedCluster& cluster) {
-  return read_sorted_records(cluster)[kShelfMajority - 1];
+  proto::MailboxRecord newest;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    proto::MailboxRecord record = read_stored_record(cluster.get_shelf(index));
+    if (get_record_version(record) > get_record_version(newest)) newest = std::move(record);
+  }
+  return newest;
 }
 
 std::string describe_record(const proto::MailboxRecord& record) {

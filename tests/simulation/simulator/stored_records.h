@@ -13,8 +13,6 @@ void write_stored_record(SimulatedShelf& shelf, const proto::MailboxRecord& reco
 
 // Returns the newest record on any shelf.
 proto::MailboxRecord read_newest_record(SimulatedCluster& cluster);
-// Every majority of the shelves has the result or a newer record.
-proto::MailboxRecord read_durable_record(SimulatedCluster& cluster);
 
 std::string describe_record(const proto::MailboxRecord& record);
 

@@ -190,11 +190,10 @@ TEST(DetectionTest, AnAbruptDelayMovesNoIdlePool) {
 
 // To its partner and to itself, an owner that loses all its connections looks like a reverted one.
 // Returns true if the partner, whose timeouts have grown, fences it before it serves again.
-bool is_possibly_reverted_owner_fenced(bool is_owner_adaptive, bool does_link_pass_datagrams,
-                                       Mutation mutation) {
+bool is_possibly_reverted_owner_fenced(bool is_owner_adaptive, bool does_link_pass_datagrams) {
   Profile profile = is_owner_adaptive ? make_adaptive_profile() : make_profile(0);
   profile.cluster.config.settings.journal.sync = false;
-  Scenario scenario(std::move(profile), mutation);
+  Scenario scenario(std::move(profile), kNoMutation);
   if (!is_owner_adaptive) {
     scenario.partner.toggle_adaptive_timeout();
     scenario.partner.kill();
@@ -225,10 +224,7 @@ TEST(DetectionTest, AnOwnerThatMayBeRevertedOutwaitsEveryTimeoutOfItsPartner) {
   for (const bool is_owner_adaptive : {false, true}) {
     for (const bool passes_datagrams : {false, true}) {
       SCOPED_TRACE(fmt::format("adaptive {}, datagrams {}", is_owner_adaptive, passes_datagrams));
-      EXPECT_TRUE(
-          is_possibly_reverted_owner_fenced(is_owner_adaptive, passes_datagrams, kNoMutation));
-      EXPECT_FALSE(is_possibly_reverted_owner_fenced(is_owner_adaptive, passes_datagrams,
-                                                     "fixed-safety-timeouts"));
+      EXPECT_TRUE(is_possibly_reverted_owner_fenced(is_owner_adaptive, passes_datagrams));
     }
   }
 }

@@ -130,6 +130,7 @@ std::optional<std::string> find_log_rollback_violation(Mutation mutation) {
     scenario.cluster.get_shelf(1).kill();
     restart_with_old_files(shelf, images);
     scenario.network.restore_all_links();
+    scenario.cluster.continue_without_stopped_partners();
     scenario.owner.power_on();
     scenario.world.run_for(3s);
     scenario.cluster.get_shelf(1).start();

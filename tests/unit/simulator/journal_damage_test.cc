@@ -219,6 +219,7 @@ TEST_F(JournalDamageTest, ChainIsShortenedWithoutTheAcknowledgedPosition) {
   owner.kill();
   partner.kill();
   damage_sector(kOwnerIndex);
+  cluster.continue_without_stopped_partners();
   owner.start();
   EXPECT_NE(read_data(), data);
 }
@@ -266,6 +267,7 @@ TEST_F(JournalDamageTest, DamageToARecordThatAResyncRetainedIsNoSilentLoss) {
           .write_failure_probability = probability, .failing_path_substring = "log"};
     }
   };
+  cluster.continue_without_stopped_partners();
   owner.kill();
   partner.kill();
   set_log_failure_probability(1);

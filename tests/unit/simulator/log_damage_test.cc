@@ -47,6 +47,7 @@ class LoggedPair {
     EXPECT_TRUE(world.run_task(client_.open_session()));
     volume_id_ = world.run_task(create_volume(client_, "volume", kMiB)).value();
     world.run_for(1s);
+    cluster.continue_without_stopped_partners();
   }
   LoggedPair(const LoggedPair&) = delete;
   LoggedPair& operator=(const LoggedPair&) = delete;
@@ -406,56 +407,42 @@ TEST(LogTailTest, ARestartedPartnerSuppliesTheLastRecordOverASlowLink) {
   }
 }
 
-TEST(LogTailTest, RecoveryWaitsBrieflyForAPartnerThatHasNotReadTheMailbox) {
-  for (const bool reaches_shelves : {true, false}) {
-    LoggedPair pair;
-    pair.write_and_cut_power();
-    pair.erase_journal(0);
-    pair.damage_last_write(LogDamage::kLastSector, LogDamage::kLastBlock);
-    pair.set_shelf_paths_cut(pair.partner, true);
-    pair.owner.power_on();
-    pair.partner.power_on();
-    pair.world.run_for(3s);
-    pair.start_shelves();
-    uint64_t& read_count = get_test_hooks().probe_counts["takeover.reads_disk_log"] = 0;
-    ASSERT_TRUE(pair.cluster.poll_until([&] { return read_count > 0; }));
-    pair.world.run_for(200ms);
-    pair.set_shelf_paths_cut(pair.partner, !reaches_shelves);
-    EXPECT_EQ(pair.count_readable_writes(), reaches_shelves ? kLoggedWriteCount : kLastWriteIndex);
-  }
-}
-
-// Only the partner has the last write intact, and it stalls while the owner recovers.
-size_t count_writes_after_partner_stall(bool is_watchdog_running, Duration stall_time,
-                                        Mutation mutation) {
-  ClusterOptions options = LoggedPair::make_options();
-  enable_adaptive_timeouts(options.config.settings);
-  LoggedPair pair(mutation, std::move(options));
+TEST(LogTailTest, RecoveryWaitsForAPartnerThatHasNotReadTheMailbox) {
+  LoggedPair pair;
   pair.write_and_cut_power();
   pair.erase_journal(0);
-  pair.damage_last_write(LogDamage::kLastSector, LogDamage::kLastBlock);
+  pair.damage_last_write(LogDamage::kGroup, LogDamage::kGroup);
   pair.set_shelf_paths_cut(pair.partner, true);
   pair.owner.power_on();
   pair.partner.power_on();
-  if (!is_watchdog_running) pair.partner.kill_watchdog();
-  pair.world.run_for(3s);
   pair.start_shelves();
-  uint64_t& read_count = get_test_hooks().probe_counts["takeover.reads_disk_log"] = 0;
-  EXPECT_TRUE(pair.cluster.poll_until([&] { return read_count > 0; }));
-  pair.partner.get_process().freeze();
-  pair.world.run_for(stall_time);
-  pair.partner.get_process().resume();
+  pair.expect_wait("only " + pair.partner.get_name() + " can rule out a newer write");
   pair.set_shelf_paths_cut(pair.partner, false);
-  return pair.count_readable_writes();
+  EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
 }
 
-TEST(LogTailTest, AnAdaptiveTimeoutDoesNotMakeRecoveryOmitThePartner) {
-  for (const auto& [is_watchdog_running, stall_time] : {std::pair(true, 300ms), {false, 600ms}}) {
-    EXPECT_EQ(count_writes_after_partner_stall(is_watchdog_running, stall_time, kNoMutation),
-              kLoggedWriteCount);
-    EXPECT_EQ(
-        count_writes_after_partner_stall(is_watchdog_running, stall_time, "fixed-safety-timeouts"),
-        kLastWriteIndex);
+// Only the partner has a trace of the last write, and it stalls while the owner recovers.
+TEST(LogTailTest, NoTimeoutMakesRecoveryOmitThePartner) {
+  for (const bool is_watchdog_running : {true, false}) {
+    for (const Duration stall_time : {300ms, 600ms, 20'000ms}) {
+      ClusterOptions options = LoggedPair::make_options();
+      enable_adaptive_timeouts(options.config.settings);
+      LoggedPair pair(kNoMutation, std::move(options));
+      pair.write_and_cut_power();
+      pair.erase_journal(0);
+      pair.damage_last_write(LogDamage::kGroup, LogDamage::kGroup);
+      pair.owner.power_on();
+      pair.partner.power_on();
+      if (!is_watchdog_running) pair.partner.kill_watchdog();
+      pair.world.run_for(3s);
+      pair.start_shelves();
+      uint64_t& reserve_count = get_test_hooks().probe_counts["takeover.reserved"] = 0;
+      ASSERT_TRUE(pair.world.run_until([&] { return reserve_count > 0; }, 5s));
+      pair.partner.get_process().freeze();
+      pair.world.run_for(stall_time);
+      pair.partner.get_process().resume();
+      EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
+    }
   }
 }
 
@@ -562,15 +549,32 @@ TEST(LogTailTest, NoRecoveryRestoresTheWritesThatARollbackDiscarded) {
   EXPECT_EQ(count_writes_after_second_rollback(0ms, "abandoned-records"), kLoggedWriteCount);
 }
 
-TEST(LogTailTest, ACleanTailNeedsOnlyTwoShelves) {
+TEST(LogTailTest, ACleanTailNeedsOnlyTwoShelvesAndACommand) {
   for (size_t absent_index = 0; absent_index < kShelfCount; ++absent_index) {
     LoggedPair pair;
     pair.write_and_cut_power();
     pair.erase_journals();
     pair.start_shelves(absent_index);
     pair.owner.power_on();
+    pair.partner.power_on();
+    pair.expect_wait("only the log disk of " + pair.cluster.get_shelf(absent_index).get_name());
+    EXPECT_TRUE(pair.world.run_task(pair.cluster.take_over_from_disk_log(0)));
     EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
+    EXPECT_EQ(read_newest_record(pair.cluster).data_generation(), 0);
   }
+}
+
+TEST(LogTailTest, ARecordThatOneDiskHasLostWithoutATraceWaitsForTheOtherDisk) {
+  LoggedPair pair;
+  pair.write_and_cut_power();
+  pair.erase_journals();
+  pair.damage_write(pair.get_log(pair.holders[0]), kLastWriteIndex, LogDamage::kGroup);
+  pair.start_shelves(pair.holders[1]);
+  pair.owner.power_on();
+  pair.partner.power_on();
+  pair.expect_wait("only the log disk of " + pair.cluster.get_shelf(pair.holders[1]).get_name());
+  pair.start_shelves();
+  EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
 }
 
 TEST(LogTailTest, ALaterGroupShowsThatARecordWithoutAnIntactLogCopyWasDurable) {

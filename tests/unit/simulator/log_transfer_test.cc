@@ -234,6 +234,7 @@ TEST_P(ShelfChangeTest, AnyTwoShelvesHaveEveryRecordAfterwards) {
     pair.write_bytes(kMiB);
     pair.erase_journals();
     pair.cluster.get_shelf(absent_index).power_off();
+    pair.cluster.continue_without_stopped_partners();
     pair.owner.power_on();
     pair.expect_all_data();
   }
@@ -295,6 +296,7 @@ TEST(MutationTest, AGroupHasOneCopyIfTheSpareSkipsItBeforeItIsDurable) {
     EXPECT_TRUE(pair.world.run_task(std::move(write)));
     pair.erase_journals();
     pair.cluster.get_shelf(leading_index).power_off();
+    pair.cluster.continue_without_stopped_partners();
     pair.partner.power_on();
     EXPECT_EQ(pair.wait_for_owner(), mutation == kNoMutation);
     if (mutation == kNoMutation) pair.expect_all_data();

@@ -1,4 +1,5 @@
-// Scenarios with journal.sync, in which no operator helps and no acknowledged write may be lost.
+// Scenarios with journal.sync, in which no acknowledged write may be lost. An operator only lets a
+// controller continue without its stopped partner.
 #include "unit/simulator/scenario.h"
 
 namespace pairstore::simulation {
@@ -20,6 +21,7 @@ void cut_all_power(Scenario& scenario) {
 }
 
 void expect_service_from(Scenario& scenario, size_t controller_index) {
+  scenario.cluster.continue_without_stopped_partners();
   scenario.cluster.get_controller(controller_index).power_on();
   EXPECT_TRUE(scenario.cluster.poll_until(
       [&] { return scenario.cluster.find_owner() == controller_index; }, 15s));
@@ -81,6 +83,7 @@ TEST(PowerLossTest, ALateShelfWithTheNewestRecordIsNotReportedAsRolledBack) {
   cut_power_during_mailbox_write(scenario);
   scenario.cluster.get_shelf(0).power_off();
   for (const size_t index : {1, 2}) set_disk_latency(scenario, index, 300ms);
+  scenario.cluster.continue_without_stopped_partners();
   scenario.owner.power_on();
   scenario.run_until_probe("takeover.reserved");
   scenario.cluster.get_shelf(0).power_on();
@@ -142,7 +145,37 @@ TEST(PowerLossTest, HandoversWithoutCheckpointKeepTheMirrorAndTheLog) {
   }
 }
 
+TEST(PowerLossTest, OneControllerWaitsForTheOther) {
+  expect_no_violation([](Scenario& scenario, size_t controller_index) {
+    scenario.run_burst(5ms);
+    cut_all_power(scenario);
+    SimulatedController& first = scenario.cluster.get_controller(controller_index);
+    SimulatedController& second = scenario.cluster.get_controller(1 - controller_index);
+    first.power_on();
+    scenario.world.run_for(60s);
+    EXPECT_EQ(scenario.cluster.find_owner(), std::nullopt);
+    EXPECT_THAT(first.get_status().takeover_obstacle(),
+                testing::HasSubstr("only " + second.get_name() + " can rule out a newer write"));
+    second.power_on();
+    EXPECT_TRUE(
+        scenario.cluster.poll_until([&] { return scenario.cluster.find_owner().has_value(); }, 5s));
+  });
+}
+
 TEST(PowerLossTest, AStaleMirrorNeedsNoOperator) {
+  expect_no_violation([](Scenario& scenario, size_t /*controller_index*/) {
+    scenario.set_checkpoints_blocked(true);
+    scenario.cluster.set_pair_link_cut(true);
+    scenario.run_until_probe("mirror.stale_is_durable");
+    scenario.run_burst(20ms);
+    for (size_t index = 0; index < kControllerCount; ++index) scenario.erase_journal(index);
+    scenario.partner.power_on();
+    EXPECT_TRUE(
+        scenario.cluster.poll_until([&] { return scenario.cluster.find_owner() == 1; }, 15s));
+  });
+}
+
+TEST(PowerLossTest, AStaleMirrorRecoversAfterThePowerLossOfEveryMachine) {
   expect_no_violation([](Scenario& scenario, size_t /*controller_index*/) {
     scenario.set_checkpoints_blocked(true);
     scenario.cluster.set_pair_link_cut(true);
@@ -178,6 +211,7 @@ TEST(PowerLossTest, FirstCommitAfterEnablingSyncCoversEarlierWrites) {
     scenario.partner.kill();
     scenario.cluster.set_journal_sync(true);
     scenario.damage = DamageBudget(make_synced_profile(seed));
+    scenario.cluster.continue_without_stopped_partners();
     scenario.owner.start();
     scenario.run_until_probe("disk_log.inherited_records_logged");
     scenario.run_burst(20ms);

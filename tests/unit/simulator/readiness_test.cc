@@ -121,6 +121,7 @@ TEST(MutationTest, AFailedTakeoverKeepsThePoolOfflineWithoutTheOwnershipRestore)
         15s));
     scenario.partner.kill();
     scenario.set_shelf_conditions({});
+    scenario.cluster.continue_without_stopped_partners();
     EXPECT_EQ(can_former_owner_serve_again(scenario), mutation == kNoMutation);
     expect_recovery(scenario);
   }

@@ -43,7 +43,7 @@ struct Revert {
   bool has_adaptive_timeouts = false;
   // Of the reverted controller. The other one has "auto".
   std::optional<Duration> fixed_peer_timeout;
-  bool is_link_cut = false;  // From the revert on.
+  bool is_link_cut = false;  // For 6 s from the revert on.
   Duration other_pause{};    // The other controller is frozen for this long after the revert.
 };
 
@@ -69,6 +69,8 @@ struct Timeline {
     if (revert.other == OtherController::kDownBeforeSnapshot) other.kill();
     EXPECT_TRUE(world.run_task(write_volume(client, volume_id, 0, make_block(1))));
     world.run_for(2s + 30ms);
+    // The shelves restart to get their files.
+    cluster.continue_without_stopped_partners();
   }
 
   SimulatedCluster cluster;
@@ -177,6 +179,7 @@ std::optional<int> read_after_revert(const Revert& revert, Mutation mutation = k
   if (revert.is_link_cut) {
     restored.world.get_network().set_two_way_cut(
         reverted.get_machine(), restored.other.get_machine(), true, NetworkPlane::kPairLink);
+    restored.world.schedule_event(6s, [&] { restored.world.get_network().restore_all_links(); });
   }
   if (revert.other == OtherController::kRunning) restored.other.start();
   const size_t late_shelf_index = revert.unreadable_shelf_index
@@ -271,14 +274,18 @@ TEST(RevertedControllerTest, AnOwnerWithAdaptiveTimeoutsRecoversItsWrites) {
 TEST(RevertedControllerTest, AnOwnerWithAShortTimeoutWaitsForAPartnerWithAnAdaptiveOne) {
   const Revert revert{.is_sync_enabled = false, .fixed_peer_timeout = 200ms, .is_link_cut = true};
   EXPECT_EQ(read_after_revert(revert), 2);
-  EXPECT_EQ(read_after_revert(revert, "fixed-safety-timeouts"), 1);
 }
 
-TEST(RevertedControllerTest, AHangAlertDoesNotEndTheWaitForThePartner) {
-  const Revert revert{
-      .is_sync_enabled = false, .has_adaptive_timeouts = true, .other_pause = 1500ms};
-  EXPECT_EQ(read_after_revert(revert), 2);
-  EXPECT_EQ(read_after_revert(revert, "fixed-safety-timeouts"), 1);
+TEST(RevertedControllerTest, NeitherAHangAlertNorATimeoutEndsTheWaitForThePartner) {
+  for (const Duration pause : {1500ms, 6000ms}) {
+    for (const bool writes_after_revert : {false, true}) {
+      EXPECT_EQ(read_after_revert({.is_sync_enabled = false,
+                                   .writes_after_revert = writes_after_revert,
+                                   .has_adaptive_timeouts = true,
+                                   .other_pause = pause}),
+                2);
+    }
+  }
 }
 
 TEST(RevertedControllerTest, ATakeoverDoesNotTrustRevertedMemory) {

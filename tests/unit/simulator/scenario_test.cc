@@ -81,6 +81,7 @@ TEST(MutationTest, AMinorityRecordPrevailsWithoutTheMailboxWriteBack) {
     scenario.owner.kill();
     scenario.set_checkpoints_blocked(false);
     scenario.cut_path_to_shelf(scenario.partner, 2);
+    scenario.cluster.continue_without_stopped_partners();
     scenario.partner.start();
     scenario.world.run_for(3s);
   });
@@ -316,6 +317,7 @@ TEST(ScenarioTest, PoolCheckSucceedsAfterATakeoverThatReservedOnlyTheSlowestShel
 // The owner restarts with unacknowledged records that the partner lacks, and loses its journal
 // before they reach the disk log.
 void lose_journal_after_restarts(Scenario& scenario, Duration link_outage, int restart_count = 1) {
+  scenario.cluster.continue_without_stopped_partners();
   scenario.cluster.set_pair_link_cut(true);
   scenario.run_burst(link_outage);
   for (size_t index = 0; index < kShelfCount; ++index)
@@ -378,6 +380,7 @@ TEST(MutationTest, UnacknowledgedRecordsAreAGapWithoutTheRetainedJournalId) {
     scenario.cluster.set_pair_link_cut(false);
     scenario.set_shelf_conditions(
         {.write_failure_probability = 1, .failing_path_substring = "log"});
+    scenario.cluster.continue_without_stopped_partners();
     scenario.owner.start();
     scenario.run_until_probe("takeover.serving");
     scenario.network.set_all_conditions({.window_size = 4 * kKiB});  // Slows the resync.
