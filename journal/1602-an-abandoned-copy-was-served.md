@@ -25,7 +25,7 @@ so the procedure still begins with stopping its controllers.
 
 `MoveRevertTest`, `tests/end_to_end/moves/test_lost_pool.py`, and in `tests/reproducers/`: `fleet/abandoned_copy_is_served_to_iscsi_host.py`,
 `fleet/fenced_gateway_writes_abandoned_copy.py`, `fleet/linux_multipath_joins_copies_of_reverted_move.py`,
-`admitted/abandoned_copy_is_served_after_etcd_restore.py` and `deletion_revives_abandoned_copy.py`.
+`admitted/abandoned_copy_is_served_after_etcd_restore.py` and `manager/deletion_revives_abandoned_copy.py`.
 
 ## Cost
 

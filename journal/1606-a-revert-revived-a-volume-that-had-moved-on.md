@@ -15,7 +15,7 @@ An activation keeps its volume names, and a mover starts no round for them until
 
 ## Test
 
-`recreated_former_destination_revives_old_copy.py` and `MoveRevertTest`.
+`tests/reproducers/manager/recreated_former_destination_revives_old_copy.py` and `MoveRevertTest`.
 
 ## Cost
 

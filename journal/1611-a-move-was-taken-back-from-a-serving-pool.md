@@ -15,4 +15,4 @@ The command also refuses if the shelves receive the owner's heartbeats, or if a 
 
 ## Test
 
-`move_cancel_abandons_online_destination.py`.
+`tests/reproducers/manager/move_cancel_abandons_online_destination.py`.

@@ -86,6 +86,7 @@ def test_operator_takes_the_volume_back_from_a_lost_destination(cluster, content
 
 
 def test_host_never_reads_the_copy_of_a_destination_that_returns(cluster, contents):
+    cluster.run("volume", "reserve", "data")
     start_move_and_wait_for_commit(cluster, "pair1")
     stop_controllers(cluster, "pair1")
     cluster.run(*FORCED_CANCELLATION)
