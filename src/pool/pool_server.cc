@@ -24,6 +24,7 @@ PoolServer::PoolServer(Dependencies dependencies)
                      .last_duration = dependencies.checkpoint_duration,
                      .on_checkpoint =
                          [this] {
+                           try_begin_lifetime();
                            space_.update_promises();
                            scheduler_.handle_checkpoint();
                          }}),
@@ -92,11 +93,24 @@ PoolServer::PoolServer(Dependencies dependencies)
                   .replies = replies_}) {
   // A query journals nothing, and must report the content IDs that follow a data loss.
   // It must not report the volumes of a move that the loss has put in doubt either.
-  if (dependencies.lifetime.data_generation() != state_.get_exports().get_data_generation() ||
-      (!state_.get_catalog().get_volumes().empty() && writer_.has_space(0))) {
-    writer_.begin_lifetime();
-    space_.update_promises();
+  needs_lifetime_record_ =
+      dependencies.lifetime.data_generation() != state_.get_exports().get_data_generation() ||
+      (!state_.get_catalog().get_volumes().empty() && writer_.has_space(0));
+  try_begin_lifetime();
+}
+
+void PoolServer::try_begin_lifetime() {
+  // An upper bound for the record, its result and a boundary.
+  constexpr uint64_t kMaxLifetimePayloadSize = 512;
+  const JournalRing& ring = state_.get_ring();
+  if (!needs_lifetime_record_ ||
+      ring.get_head().offset + ring.get_append_size(kMaxLifetimePayloadSize) >
+          ring.get_offset_limit()) {
+    return;
   }
+  needs_lifetime_record_ = false;
+  writer_.begin_lifetime();
+  space_.update_promises();
 }
 
 Status PoolServer::validate_request(const HostRequest& request, ByteSpan payload) {
@@ -145,6 +159,14 @@ Status PoolServer::validate_request(const HostRequest& request, ByteSpan payload
 
 bool PoolServer::handle_request(const RequestContext& context, RequestPayload payload) {
   const HostOpcode opcode = context.request.opcode;
+  if (needs_lifetime_record_) {
+    if (opcode == HostOpcode::kKeepalive) return false;
+    replies_.send_immediate_reply(
+        context, make_error(ErrorCode::kUnavailable,
+                            "the journal has no space to record an accepted data loss; the pool "
+                            "answers after its next checkpoint"));
+    return false;
+  }
   if (opcode == HostOpcode::kCompareAndWrite && !context.is_from_stock_host) {
     // The duplicate table cannot hold its reply.
     replies_.send_immediate_reply(

@@ -62,7 +62,11 @@ class PoolServer {
   [[nodiscard]] std::vector<std::string> list_yielding_volumes() const;
 
  private:
+  // Appends the record that needs_lifetime_record_ stands for, if the ring has space for it.
+  void try_begin_lifetime();
+
   const PoolState& state_;
+  bool needs_lifetime_record_ = false;  // No request is executed meanwhile.
   BlockCipher cipher_;
   ReplyQueue replies_;
   JournalWriter writer_;
