@@ -5,8 +5,8 @@ A model that had not written the code found the first two, and showed the third,
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | An initiator that the claim excluded could reserve, and locked out a gateway of the same host. | `check_reserver` compared only host names. | It applies the rule for writes. | `initiator_without_claim_reserves_volume.py` |
-| A preempted host's reset aborted the holder's commands. | Write access for resets ignored persistent reservations. | It includes them. | `preempted_host_aborts_holders_commands.py` |
-| A RESERVE(6) ended silently at a handover, and did not exclude NVMe hosts. | Only the owner's SCSI port knows of it. | The holder gets a reset, and the router checks NVMe requests. | `reserve6_does_not_exclude_other_writers.py` |
+| A preempted host's reset aborted the holder's commands. | Write access for resets ignored persistent reservations. | It includes them. | `ResetOfAnExcludedHostDoesNotAffectTheHolder` |
+| A RESERVE(6) ended silently at a handover, and did not exclude NVMe hosts. | Only the owner's SCSI port knows of it. | The holder gets a reset, and the router checks NVMe requests. | `HolderOfAReserve6GetsAResetAtAHandover`, `reserve6_does_not_exclude_other_writers.py` |
 
 **Cost.** On an unshared volume, a host with a new boot must write before it can register.
 

@@ -39,6 +39,8 @@ class PathProbe {
     if (now - *first_check_time_ >= kCheckDuration) {
       end_time_ = std::min(end_time_, now + kCheckDuration);
       is_checked_ |= now - *first_check_time_ <= kMaxCheckInterval;
+      // The first may have been that of a scan, long before the regular checks began.
+      first_check_time_ = now;
     }
   }
 

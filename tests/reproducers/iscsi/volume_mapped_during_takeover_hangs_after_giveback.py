@@ -30,13 +30,14 @@ SETTINGS = {"giveback.automatic": True, "giveback.stable_period": "1s", "journal
 
 
 def start_writer(guest, name, device):
+    # The device stays open, because udev probes it after each close, which saturates the guest.
     guest.run(
         f""": >/run/{name}.writes
         while :; do
-          dd if=/dev/urandom of={device} bs=4k count=1 oflag=direct status=none &&
+          dd if=/dev/urandom bs=4k count=1 oflag=direct status=none >&3 &&
             echo ok || echo error
           sleep 0.2
-        done >>/run/{name}.writes 2>/dev/null &"""
+        done 3>{device} >>/run/{name}.writes 2>/dev/null &"""
     )
 
 

@@ -98,6 +98,14 @@ TEST_F(IscsiPathProbeTest, AHandoverWaitsLongerForAHostThatChecksItsOtherPath) {
   EXPECT_EQ(get_veto(), "");
 }
 
+TEST_F(IscsiPathProbeTest, ChecksThatBeginLongAfterTheScanCountAsRegular) {
+  world_.run_for(2 * scsi::PathProbe::kMaxCheckInterval);
+  for (int count = 0; count < 2; ++count) check_path(home_);
+  const Path partner = log_in(1);
+  world_.run_for(2 * scsi::PathProbe::kTimeout);
+  EXPECT_THAT(get_veto(), names_probing_host());
+}
+
 TEST_F(IscsiPathProbeTest, AHostThatStopsItsChecksDelaysAHandoverOnlyUntilTheLongerTimeout) {
   for (int count = 0; count < 2; ++count) check_path(home_);
   const Path partner = log_in(1);
