@@ -101,8 +101,14 @@ Status StoreRecovery::attempt_recovery(RecoveryLevel& level, Duration timeout) {
       level, has_majority || members.empty() ? RecoveryLevel::kMajority : RecoveryLevel::kOnePool);
 
   // 3. With every pool, or the proof that the store is not old, make the volume names exact.
+  return make_names_exact(level, *membership, online_members, availability);
+}
+
+Status StoreRecovery::make_names_exact(RecoveryLevel& level, const Membership& membership,
+                                       std::vector<PoolLocator> online_members,
+                                       Status availability) {
   if (availability) {
-    status = recover_volume_names(members);
+    Status status = recover_volume_names(online_members);
     if (status) level = RecoveryLevel::kEveryPool;
     if (status || status.error().code != ErrorCode::kTimeout || level == RecoveryLevel::kEveryName)
       return status;
@@ -113,7 +119,7 @@ Status StoreRecovery::attempt_recovery(RecoveryLevel& level, Duration timeout) {
     });
   }
   if (level == RecoveryLevel::kEveryName) return availability;
-  status = recover_without_offline_pair(*membership, online_members);
+  const Status status = recover_without_offline_pair(membership, online_members);
   if (!status) {
     return make_error(ErrorCode::kUnavailable, "{}; {}", availability.error().message,
                       status.error().message);

@@ -53,6 +53,9 @@ class StoreRecovery {
   [[nodiscard]] Progress get_progress(const StoreEpoch& epoch) const;
   // Raises level as far as the pools that answer within timeout allow.
   Status attempt_recovery(RecoveryLevel& level, Duration timeout);
+  // Its last step. availability tells why online_members lacks a member, if it does.
+  Status make_names_exact(RecoveryLevel& level, const Membership& membership,
+                          std::vector<PoolLocator> online_members, Status availability);
   // Fails unless the members that are not among online_pools belong to one pair, and the others
   // prove that the store knows their names.
   Status recover_without_offline_pair(const Membership& membership,
