@@ -114,11 +114,20 @@ proto::PoolStatus Coordinator::get_status() const {
   if (const auto disks = get_disk_manager()) {
     *status.mutable_redundancy() = (*disks)->get_redundancy_status();
   }
-  status.set_degraded_bytes(add_pending_repairs(
-      *status.mutable_redundancy(), usage.degraded_bytes, usage.used_bytes,
-      std::bind_front(&Mailbox::is_shelf_complete, &ownership_->get_mailbox())));
+  const Replicator& replicator = ownership_->get_replicator();
+  const auto is_shelf_complete = [&](size_t index) {
+    return ownership_->get_mailbox().is_shelf_complete(index) &&
+           !replicator.has_log_write_error(index);
+  };
+  status.set_degraded_bytes(add_pending_repairs(*status.mutable_redundancy(), usage.degraded_bytes,
+                                                usage.used_bytes, is_shelf_complete));
   for (size_t index = 0; index < kShelfCount; ++index) {
     status.add_shelves(get_shelf_state(ownership_->get_mailbox().get_reservation(), index));
+    if (replicator.has_log_write_error(index) && shelves_[index]->get_problem().empty()) {
+      status.set_shelf_problems(
+          static_cast<int>(index),
+          fmt::format("writes to the log disk of {} fail; replace it", node_.pool.get_pool().name));
+    }
   }
   return status;
 }

@@ -70,6 +70,7 @@ void DiskLogWriter::retry_failed_writes() {
 
 void DiskLogWriter::handle_shelf_change(size_t shelf_index) {
   // The shelf may have restarted with another log disk.
+  has_write_error_.reset(shelf_index);
   shelf_logs_[shelf_index].durable_offset = 0;
   shelf_logs_[shelf_index].has_failed = true;
   discard_offsets_[shelf_index] = durable_offset_;
@@ -111,7 +112,8 @@ bool DiskLogWriter::is_spare_needed() const {
   for (size_t index = 0; index < kShelfCount; ++index) {
     if (index != spare_shelf_index_ && (!is_writable(index) || is_failing_[index])) return true;
   }
-  return hedge_end_time_.has_value();
+  // Only a successful write ends the report of an error.
+  return hedge_end_time_.has_value() || has_write_error_.any();
 }
 
 // Recovery takes each record from one disk, and durable_offset_ can be inside a record. Below
@@ -216,6 +218,7 @@ void DiskLogWriter::handle_write_reply(size_t shelf_index, uint64_t end_offset,
   ShelfLog& log = shelf_logs_[shelf_index];
   --log.pending_count;
   if (log.has_failed) return;
+  has_write_error_[shelf_index] = !reply && reply.error().code == ErrorCode::kIoError;
   const bool was_failing = std::exchange(is_failing_[shelf_index], !reply);
   if (!reply) {
     record_probe("disk_log.write_failed");

@@ -29,6 +29,10 @@ class DiskLogWriter {
   [[nodiscard]] bool is_running() const { return is_running_; }
   // True if too few log disks work although a majority of the shelves votes.
   [[nodiscard]] bool is_failing() const;
+  // True if the log runs, and its last write in the shelf's session has had an I/O error.
+  [[nodiscard]] bool has_write_error(size_t shelf_index) const {
+    return is_running_ && has_write_error_[shelf_index];
+  }
 
   // Two shelves hold every live record between start_offset and this offset.
   [[nodiscard]] uint64_t get_durable_offset() const { return durable_offset_; }
@@ -98,6 +102,7 @@ class DiskLogWriter {
   std::deque<uint64_t> group_end_offsets_;  // After durable_offset_.
   std::array<ShelfLog, kShelfCount> shelf_logs_;
   std::array<bool, kShelfCount> is_failing_{};  // The last write failed, which has been logged.
+  std::bitset<kShelfCount> has_write_error_;
   // By shelf: durable_offset_ when its acknowledgements were last discarded.
   std::array<uint64_t, kShelfCount> discard_offsets_{};
   std::bitset<kShelfCount> excluded_shelves_;

@@ -39,6 +39,9 @@ class Replicator final : public Replication {
   // Returns why the mirror is not in sync, or an empty string if it is.
   [[nodiscard]] std::string get_mirror_obstacle() const;
   [[nodiscard]] bool is_disk_log_failing() const { return disk_log_.is_failing(); }
+  [[nodiscard]] bool has_log_write_error(size_t shelf_index) const {
+    return disk_log_.has_write_error(shelf_index);
+  }
   // True if only the mirror keeps the records up to offset from being committed.
   [[nodiscard]] bool is_waiting_for_mirror(uint64_t offset) const;
   // Treats the mirror connection as failed, if there is one.

@@ -159,15 +159,15 @@ Task<Status> commit_disk_change(Runtime& runtime, DiskLocator disk,
 
 // Returns the configured slots of the shelf that hold no disk.
 Task<Result<std::vector<DiskAddress>>> list_empty_slots(Runtime& runtime, PoolLocator pool,
-                                                        uint16_t shelf_index) {
+                                                        uint16_t shelf_index,
+                                                        size_t columns_per_shelf) {
   const PoolConfig& config = pool.get_pool();
   const ShelfRequest request{.opcode = ShelfOpcode::kInspect};
   const auto state = co_await send_shelf_request(runtime, pool, shelf_index, request);
   if (!state) co_return forward_error(state);
   // Larger disks show that data_disk_size is derived from the new number of disks.
-  const size_t slot_count = std::max(state->disks_size() - kFirstDataDiskIndex, 1);
   const uint64_t max_size_bytes =
-      add_parity_reserve(config.data_disk_size_bytes, std::min(slot_count, kMaxColumnsPerShelf));
+      add_parity_reserve(config.data_disk_size_bytes, columns_per_shelf);
   std::vector<DiskAddress> slots;
   for (size_t slot_index = 0; slot_index < config.data_disks_per_shelf; ++slot_index) {
     const auto disk_index = static_cast<int>(kFirstDataDiskIndex + slot_index);
@@ -281,11 +281,25 @@ Task<Status> replace_disk(Runtime& runtime, DiskLocator disk, bool accepts_data_
 }
 
 Task<Result<size_t>> add_disks(Runtime& runtime, PoolLocator pool) {
+  const PoolView view = co_await fetch_pool_view(runtime, pool, kRequestTimeout);
+  const Result<proto::RedundancyStatus> redundancy = get_redundancy_status(view);
+  if (!redundancy) co_return forward_error(redundancy);
+  const size_t columns_per_shelf = std::max(redundancy->parity_column_count(), 1U);
   std::vector<DiskLocator> new_disks;
   for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
-    const auto slots = co_await list_empty_slots(runtime, pool, shelf_index);
+    const auto slots = co_await list_empty_slots(runtime, pool, shelf_index, columns_per_shelf);
     if (!slots) co_return forward_error(slots);
     for (const DiskAddress address : *slots) new_disks.push_back({pool, address});
+  }
+  // An installation gives the file a new ID, which would make the pool's own disk a replacement.
+  for (const DiskLocator& disk : new_disks) {
+    const Result<proto::DataDiskStatus> status = find_disk_status(view, disk);
+    if (!status || status->used_bytes() == 0) continue;
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "disk {} was added earlier and holds data, but its shelf has not opened it; "
+        "restore its file and the shelf's cluster file, and restart the shelf",
+        get_data_disk_name(pool, disk.address));
   }
   // One at a time, because each installation briefly disconnects a shelf from the owner.
   for (const DiskLocator& disk : new_disks) {

@@ -47,7 +47,6 @@ std::optional<RestorationPlan> plan_restoration(const PoolLocator& pool, const S
     plan.record = std::move(record);
     plan.source_index = index;
   }
-  // An earlier release would drop what it does not know of the record's format.
   if (plan.record.current_owner() != owner_name ||
       plan.record.format_version() > kMailboxFormatVersion) {
     return std::nullopt;

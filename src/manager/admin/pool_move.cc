@@ -37,7 +37,7 @@ class PoolMover {
   Task<MoveResults> move_pools(const std::vector<PoolLocator>& pools, bool is_takeover) {
     std::vector<Task<Result<std::string>>> moves;
     moves.reserve(pools.size());
-    for (const PoolLocator& pool : pools) moves.push_back(move_pool(pool, is_takeover));
+    for (const PoolLocator& pool : pools) moves.push_back(restore_and_move_pool(pool, is_takeover));
     MoveResults results;
     for (const auto& move : moves) results.push_back(co_await move);
     if (is_recovery()) co_await reevaluate_failures(pools, results);
@@ -67,6 +67,29 @@ class PoolMover {
     if (has_recovered_pool) results = std::move(reevaluated);
   }
 
+  Task<Result<std::string>> restore_and_move_pool(PoolLocator pool, bool is_takeover) {
+    if (options_.accept_data_loss) {
+      const std::string& source = pool.get_pair().controllers[1 - destination_index_].name;
+      const Result<std::string> report = co_await restore_mailbox_majority(runtime_, pool, source);
+      if (!report) co_return forward_error(report);
+      if (!report->empty()) {
+        offline_pool_names_.insert(pool.get_pool().name);
+        options_.report_progress(fmt::format("{}: {}", pool.get_pool().name, *report));
+      }
+    }
+    co_return co_await move_pool(pool, is_takeover);
+  }
+
+  Task<PoolView> observe_pool(PoolLocator pool) {
+    PoolView view = co_await fetch_pool_view(runtime_, pool, kDefaultStatusTimeout);
+    if (!view.get_offline_reason().empty()) offline_pool_names_.insert(pool.get_pool().name);
+    co_return view;
+  }
+
+  bool should_wait_until_online(const PoolView& view, TimePoint deadline) const {
+    return !view.get_offline_reason().empty() && !is_recovery() && runtime_.get_time() < deadline;
+  }
+
   Task<Result<std::string>> move_pool(PoolLocator pool, bool is_takeover) {
     const std::string& name = pool.get_pool().name;
     const std::string& destination = pool.get_pair().controllers[destination_index_].name;
@@ -77,32 +100,21 @@ class PoolMover {
     std::string loss_report;
     std::string last_obstacle;
     while (true) {
-      const PoolView view = co_await fetch_pool_view(runtime_, pool, kDefaultStatusTimeout);
-      if (!view.get_offline_reason().empty()) offline_pool_names_.insert(name);
-      if (options_.accept_data_loss && !view.get_offline_reason().empty()) {
-        const Result<std::string> report = co_await restore_mailbox_majority(
-            runtime_, pool, view.get_controller_name(1 - destination_index_));
-        if (!report) co_return forward_error(report);
-        if (!report->empty()) {
-          options_.report_progress(fmt::format("{}: {}", name, *report));
-          continue;
-        }
-      }
+      const PoolView view = co_await observe_pool(pool);
       if (is_destination_running(view)) last_contact_time = runtime_.get_time();
-      if (is_move_finished(view, !loss_report.empty())) {
-        if (!view.get_offline_reason().empty() && !is_recovery() &&
-            runtime_.get_time() < std::min(deadline, last_progress_time + obstacle_timeout)) {
-          co_await sleep_for(runtime_, kRetryInterval);
-          continue;
-        }
-        co_return co_await finish_move(view, is_takeover, loss_report);
+      const bool is_finished = is_move_finished(view, !loss_report.empty());
+      if (is_finished && should_wait_until_online(
+                             view, std::min(deadline, last_progress_time + obstacle_timeout))) {
+        co_await sleep_for(runtime_, kRetryInterval);
+        continue;
       }
+      if (is_finished) co_return co_await finish_move(view, is_takeover, loss_report);
       if (is_takeover && !is_recovery() && is_blocked_on_destination(view)) {
         co_return describe_offline_pool(view);
       }
       const Result<proto::AdminReply> reply =
           co_await request_move(view, is_takeover, last_contact_time);
-      if (reply) append_loss_report(loss_report, *reply);
+      append_loss_report(loss_report, reply.value_or(proto::AdminReply()));
       if (reply || is_resyncing(view) || reply.error().message.contains(kSlowCheckpointVeto)) {
         last_progress_time = runtime_.get_time();
       }

@@ -61,8 +61,11 @@ Status DiskSet::open_disks(const PoolLocator& pool, size_t shelf_index, bool is_
   shelf_index_ = shelf_index;
   const size_t disk_count = kFirstDataDiskIndex + pool.get_pool().data_disks_per_shelf;
   bool is_any_file_open = false;
-  for (uint32_t disk_index = 0; disk_index < disk_count; ++disk_index) {
+  for (uint32_t disk_index = 0; disk_index < kFirstDataDiskIndex + kMaxDataDisksPerShelf;
+       ++disk_index) {
     ShelfDiskConfig config = make_disk_config(pool, shelf_index, disk_index);
+    // `disk add` installs disks that this machine's cluster file may not list yet.
+    if (disk_index >= disk_count && !is_disk_file_present(config.path)) break;
     auto file = is_read_only
                     ? open_read_only_disk_file(runtime_, config.path)
                     : runtime_.open_disk_file(config.path, kDiskLabelSize + config.size_bytes);

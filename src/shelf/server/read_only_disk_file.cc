@@ -56,9 +56,14 @@ class ReadOnlyDiskFile final : public DiskFile {
 
 }  // namespace
 
+bool is_disk_file_present(const std::string& path) {
+  std::error_code error;
+  return std::filesystem::exists(path, error);
+}
+
 Result<std::unique_ptr<DiskFile>> open_read_only_disk_file(Runtime& runtime,
                                                            const std::string& path) {
-  if (std::error_code error; !std::filesystem::exists(path, error)) {
+  if (!is_disk_file_present(path)) {
     return make_error(ErrorCode::kNotFound, "{} does not exist", path);
   }
   auto file = runtime.open_disk_file(path, /*size_if_created=*/0);

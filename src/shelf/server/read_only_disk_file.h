@@ -4,6 +4,8 @@
 
 namespace pairstore {
 
+[[nodiscard]] bool is_disk_file_present(const std::string& path);
+
 // Opens an existing disk file and never changes it. Writes are kept in memory, where later reads
 // see them, so the caller must limit them to labels. The file cannot grow or shrink.
 Result<std::unique_ptr<DiskFile>> open_read_only_disk_file(Runtime& runtime,

@@ -86,6 +86,7 @@ bool LogStore::should_cancel_waiting_reads() const {
 Task<Status> LogStore::open(std::string root) {
   Result<Checkpoint> checkpoint = co_await load_checkpoint(log_, slicer_, std::move(root));
   if (!checkpoint) co_return forward_error(checkpoint);
+  protected_capacity_bytes_ = checkpoint->protected_capacity_bytes;
   confirmed_ = make_pinned(std::move(*checkpoint), 0);
   disk_change_time_ = environment_.runtime.get_time();
   if (!environment_.is_read_only) monitor_.start_tasks(confirmed_->suspects);
@@ -161,6 +162,9 @@ Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batc
   PAIRSTORE_CHECK(!unconfirmed_);
   array_->set_priority(batch.priority);
   has_family_runs_ = confirmed_->has_family_runs || batch.feature_level >= kThirdFeatureLevel;
+  if (batch.feature_level >= kFourthFeatureLevel && array_->has_parity_reserve()) {
+    protected_capacity_bytes_ = environment_.pool.get_pool().capacity_bytes;
+  }
   has_blob_copies_ = batch.feature_level >= kFourthFeatureLevel &&
                      environment_.runtime.get_time() >= blob_copy_retry_time_;
   while (true) {
@@ -315,7 +319,16 @@ SpaceDemand LogStore::get_space_demand(const CheckpointBatch& batch) const {
       .batch_blocks = write_count,
       .next_batch_blocks =
           std::max(write_count, std::min(get_max_batch_blocks(), admissible_blocks)),
-      .blob_blocks = has_blob_copies_ ? (2 * blob_blocks) + kBlobCopyOverheadBlocks : blob_blocks};
+      .blob_blocks = has_blob_copies_ ? (2 * blob_blocks) + kBlobCopyOverheadBlocks : blob_blocks,
+      .has_protected_capacity = protected_capacity_bytes_ != 0};
+}
+
+// A raised capacity takes effect only once the disks keep parity for it with a shelf down.
+uint64_t LogStore::get_max_capacity_bytes() const {
+  if (protected_capacity_bytes_ == 0 || array_->has_parity_reserve()) {
+    return array_->get_max_capacity_bytes();
+  }
+  return protected_capacity_bytes_;
 }
 
 Task<> LogStore::wait_until_writable() {
@@ -398,8 +411,7 @@ Task<Result<std::string>> LogStore::run_transaction(const CheckpointBatch& batch
 Task<Result<BlockMapState>> LogStore::update_block_map(const CheckpointBatch& batch,
                                                        const SpacePlan& plan) {
   const uint64_t capacity_blocks =
-      std::min(environment_.pool.get_pool().capacity_bytes, array_->get_max_capacity_bytes()) /
-      kBlockSize;
+      std::min(environment_.pool.get_pool().capacity_bytes, get_max_capacity_bytes()) / kBlockSize;
   BlockMapWriter writer(
       pages_, confirmed_->map,
       {.shape = tree_shape_,
@@ -478,7 +490,8 @@ Task<Result<Checkpoint>> LogStore::append_checkpoint(const CheckpointBatch& batc
                         .metadata_runs = std::move(*metadata_runs),
                         .suspects = monitor_.get_suspects(),
                         .has_family_runs = has_family_runs_,
-                        .family_runs = std::move(*family_runs)};
+                        .family_runs = std::move(*family_runs),
+                        .protected_capacity_bytes = protected_capacity_bytes_};
   const std::string contents = encode_manifest(checkpoint, log_);
   Result<Blob> manifest = co_await append_blob(log_, slicer_, view_as_bytes(contents));
   if (!manifest) co_return forward_error(manifest);
@@ -600,7 +613,7 @@ StoreUsage LogStore::get_usage() const {
   return {.used_bytes = get_used_bytes(),
           .degraded_bytes = array_->get_degraded_bytes(),
           .map_bytes = pin_latest_checkpoint()->map_page_count * kBlockSize,
-          .max_capacity_bytes = array_->get_max_capacity_bytes(),
+          .max_capacity_bytes = get_max_capacity_bytes(),
           .appended_bytes = {.host_data = log_.get_appended_bytes(LogStream::kHostData),
                              .relocated_data = log_.get_appended_bytes(LogStream::kRelocatedData),
                              .metadata = log_.get_appended_bytes(LogStream::kMetadata)}};

@@ -87,6 +87,7 @@ class LogStore final : public Store {
   Task<> decode_families(std::shared_ptr<const ReadView> view);
   [[nodiscard]] uint64_t get_max_batch_blocks() const;
   [[nodiscard]] SpaceDemand get_space_demand(const CheckpointBatch& batch) const;
+  [[nodiscard]] uint64_t get_max_capacity_bytes() const;
   // Retries failed disk writes and reclaims space. Fails if space or an interior page is missing.
   Task<Result<std::string>> try_write_checkpoint(const CheckpointBatch& batch);
   // Waits for the release of the previous checkpoint, and for enough disks.
@@ -140,6 +141,7 @@ class LogStore final : public Store {
   bool has_family_runs_ = false;                       // In the checkpoints that are being written.
   bool has_blob_copies_ = false;                       // Likewise. See Blob::copy_pointers.
   TimePoint blob_copy_retry_time_ = TimePoint::min();  // After the copies have not fitted.
+  uint64_t protected_capacity_bytes_ = 0;              // See Checkpoint.
   bool should_merge_data_ = false;
   // Set from discard_unreadable_data() until a checkpoint succeeds.
   LossObstacle discarded_obstacle_ = LossObstacle::kNone;

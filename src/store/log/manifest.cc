@@ -168,6 +168,7 @@ std::string encode_root(const Checkpoint& checkpoint, const SegmentLog& log) {
   proto::StoreRoot root;
   root.set_format_version(checkpoint.has_family_runs ? kFormatVersion : kInlineFamilyFormatVersion);
   root.set_array_state(log.get_array().encode_state());
+  root.set_protected_capacity_bytes(checkpoint.protected_capacity_bytes);
   root.set_next_segment_id(log.get_next_segment_id());
   encode_blob(manifest, *root.mutable_manifest());
   absl::btree_set<SegmentId> segment_ids;
@@ -194,6 +195,7 @@ Task<Result<Checkpoint>> load_checkpoint(SegmentLog& log, TimeSlicer& slicer, st
   Result<Checkpoint> checkpoint;
   if (!root.empty()) checkpoint = co_await read_manifest(array, slicer, *decoded, segments);
   if (!checkpoint) co_return checkpoint;
+  checkpoint->protected_capacity_bytes = decoded->protected_capacity_bytes();
   array.finish_restore();
   log.restore(std::move(segments), decoded->next_segment_id());
   co_return checkpoint;

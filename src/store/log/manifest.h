@@ -14,6 +14,8 @@ struct Checkpoint {
   bool has_family_runs = false;
   RunList family_runs;  // See list_family_records().
   Blob manifest;        // Holds the other members and the segment table.
+  // The last configured capacity for which the disks had their parity reserve, or 0. In the root.
+  uint64_t protected_capacity_bytes = 0;
 };
 
 // Returns the contents for checkpoint.manifest. Requires SegmentLog::finish_stripes().

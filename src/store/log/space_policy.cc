@@ -95,8 +95,9 @@ SpacePlan plan_narrow_space(const SegmentArray& array, const Occupancy& occupanc
 }
 
 // A pool gives up parity, rather than stop its hosts' writes, only if its disks lack the reserve.
-SegmentWidth get_max_width(const SegmentArray& array) {
-  return array.has_parity_reserve() ? SegmentWidth::kSingleParity : SegmentWidth::kAllDisks;
+SegmentWidth get_max_width(const SegmentArray& array, const SpaceDemand& demand) {
+  return demand.has_protected_capacity || array.has_parity_reserve() ? SegmentWidth::kSingleParity
+                                                                     : SegmentWidth::kAllDisks;
 }
 
 }  // namespace
@@ -118,12 +119,12 @@ SpacePlan plan_checkpoint_space(const SegmentLog& log, const SpaceDemand& demand
       continue;
     return plan;
   }
-  return plan_narrow_space(array, occupancy, demand, get_max_width(array));
+  return plan_narrow_space(array, occupancy, demand, get_max_width(array, demand));
 }
 
 SpacePlan plan_reclaim_space(const SegmentLog& log, const SpaceDemand& demand) {
-  SpacePlan plan =
-      plan_space(log.get_array(), measure_occupancy(log), demand, get_max_width(log.get_array()));
+  SpacePlan plan = plan_space(log.get_array(), measure_occupancy(log), demand,
+                              get_max_width(log.get_array(), demand));
   plan.min_free_segments =
       std::min<size_t>(plan.min_free_segments, log.get_array().get_free_segment_count());
   plan.target_free_blocks = INT64_MAX;

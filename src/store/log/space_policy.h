@@ -8,6 +8,8 @@ struct SpaceDemand {
   uint64_t batch_blocks = 0;       // The data blocks of the batch at hand.
   uint64_t next_batch_blocks = 0;  // The most that the following batch is expected to have.
   uint64_t blob_blocks = 0;        // The manifest and the opaque metadata.
+  // The pool admits only as much data as keeps parity, even if its capacity is higher.
+  bool has_protected_capacity = false;
 };
 
 // How one transaction uses and reclaims space. Block counts exclude parity.

@@ -9,6 +9,9 @@ namespace {
 
 constexpr uint64_t kMaxWriteErrorCount = 3;
 constexpr int kShelfTimeoutsPerSuspension = 5;
+constexpr uint32_t kMaxInterruptionCount = 3;
+// A failed sync disconnects its shelf for less than this fraction of detection.shelf_timeout.
+constexpr int kReconnectionsPerShelfTimeout = 4;
 
 }  // namespace
 
@@ -28,7 +31,9 @@ Task<Status> sync_disk(Disk& disk) {
 DiskTable::DiskTable(StoreEnvironment& environment, Callbacks callbacks)
     : environment_(environment),
       callbacks_(std::move(callbacks)),
-      suspension_timer_(environment.runtime.create_timer([this] {
+      suspension_timer_(environment.runtime.create_timer([this] { handle_suspension_expiry(); })),
+      quorum_timer_(environment.runtime.create_timer([this] {
+        if (has_write_quorum(get_usable_disks())) return;
         end_suspensions();
         callbacks_.on_suspension_change();
       })) {}
@@ -69,7 +74,56 @@ bool DiskTable::is_next_slot_occupied() const {
 void DiskTable::refresh_states() {
   while (is_next_slot_occupied()) add_slot();
   for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) refresh_state(disk_index);
-  if (!has_write_quorum(get_usable_disks())) end_suspensions();
+  // A disk that disconnects its shelf would fail the quorum again at once, so it waits for the
+  // timer.
+  if (!has_write_quorum(get_usable_disks())) {
+    for (const auto& disk : disks_) disk->is_suspended &= disk->has_disconnected_shelf;
+  }
+  update_quorum_timer();
+}
+
+Duration DiskTable::get_reconnection_timeout() const {
+  return environment_.pool.get_settings().detection.shelf_timeout / kReconnectionsPerShelfTimeout;
+}
+
+void DiskTable::update_quorum_timer() {
+  if (has_write_quorum(get_usable_disks()) || select_disks(&Disk::is_suspended).none()) {
+    quorum_timer_->cancel();
+  } else if (!quorum_timer_->is_pending()) {
+    quorum_timer_->start(get_reconnection_timeout());
+  }
+}
+
+void DiskTable::finish_attempt(bool is_success, const DiskMask& disconnected_disks) {
+  is_attempt_running_ = false;
+  if (is_success) {
+    for (const auto& disk : disks_) disk->interruption_count = 0;
+  } else {
+    record_interruption(disconnected_disks);
+  }
+  if (select_disks(&Disk::is_suspended).any() && !suspension_timer_->is_pending()) {
+    suspension_timer_->start(Duration::zero());
+  }
+}
+
+void DiskTable::record_interruption(const DiskMask& failed_disks) {
+  // A failed sync disconnects the whole shelf, but handle_tick() suspends only the disk at fault.
+  std::bitset<kShelfCount> has_write_error;
+  for (size_t index = 0; index < disks_.size(); ++index) {
+    if (disks_[index]->queue.get_write_error_count() > 0) has_write_error.set(index % kShelfCount);
+  }
+  for (size_t index = 0; index < disks_.size(); ++index) {
+    if (failed_disks[index] && !has_write_error[index % kShelfCount] &&
+        ++disks_[index]->interruption_count >= kMaxInterruptionCount) {
+      suspend_disk(index);
+    }
+  }
+}
+
+void DiskTable::handle_suspension_expiry() {
+  if (is_attempt_running_ && has_write_quorum(get_usable_disks())) return;
+  end_suspensions();
+  callbacks_.on_suspension_change();
 }
 
 void DiskTable::refresh_state(size_t disk_index) {
@@ -77,7 +131,10 @@ void DiskTable::refresh_state(size_t disk_index) {
   const DiskState previous =
       std::exchange(disk.state, environment_.disks.get_disk_state(get_disk_address(disk_index)));
   if (!disk.state.is_available) {
-    if (previous.is_available) disk.queue.record_failure();
+    if (previous.is_available) {
+      disk.queue.record_failure();
+      disk.reconnection_deadline = environment_.runtime.get_time() + get_reconnection_timeout();
+    }
     if (disk.speed == DiskSpeed::kStalled) disk.speed = DiskSpeed::kNormal;
     return;
   }
@@ -195,11 +252,20 @@ void DiskTable::handle_tick(size_t disk_index) {
 
 void DiskTable::suspend_disk(size_t disk_index) {
   disks_[disk_index]->queue.clear_write_errors();
-  if (!has_write_quorum(get_usable_disks().reset(disk_index))) return;
+  // Two disks whose syncs fail keep one of their shelves disconnected at all times.
+  const TimePoint now = environment_.runtime.get_time();
+  DiskMask remaining_disks = select_disks([now](const Disk& disk) {
+    return disk.is_usable() || (!disk.state.is_available && now < disk.reconnection_deadline &&
+                                !disk.is_suspended && disk.record.is_failed == 0);
+  });
+  if (!has_write_quorum(remaining_disks.reset(disk_index))) return;
+  if (disks_[disk_index]->is_suspended) return;
   record_probe("stripes.disk_suspended");
   environment_.logger.log_error("writes to disk {} keep failing; continuing without it",
                                 get_disk_name(disk_index));
   disks_[disk_index]->is_suspended = true;
+  disks_[disk_index]->has_disconnected_shelf = !disks_[disk_index]->state.is_available;
+  update_quorum_timer();
   suspension_timer_->start(kShelfTimeoutsPerSuspension *
                            environment_.pool.get_settings().detection.shelf_timeout);
   callbacks_.on_suspension_change();

@@ -49,11 +49,15 @@ struct Disk {
   DiskSpeed speed = DiskSpeed::kNormal;
   // Checkpoints leave the disk out for a while, because its writes keep failing.
   bool is_suspended = false;
+  // It was suspended while its shelf was disconnected, as after a failed sync.
+  bool has_disconnected_shelf = false;
   // A disk with one of the next three flags is only read, and its record stays as it is, until the
   // other disks can rebuild it or the original file is back.
-  bool is_replaced = false;     // Its ID is not the recorded one.
-  bool is_rolled_back = false;  // It lacks synced writes.
-  bool is_too_small = false;    // For the pool's geometry.
+  bool is_replaced = false;                            // Its ID is not the recorded one.
+  bool is_rolled_back = false;                         // It lacks synced writes.
+  bool is_too_small = false;                           // For the pool's geometry.
+  TimePoint reconnection_deadline = TimePoint::min();  // After it last became unavailable.
+  uint32_t interruption_count = 0;  // Attempts that it has failed since the last checkpoint.
   uint64_t repaired_block_count = 0;
   uint64_t rebuilt_bytes = 0;  // By this owner.
 
@@ -96,6 +100,11 @@ class DiskTable {
   // Records the ID that the available disk has now, and declares its contents missing.
   void invalidate_disk(size_t disk_index);
 
+  // A suspension does not expire during a checkpoint's attempt, which the disk could fail again.
+  void begin_attempt() { is_attempt_running_ = true; }
+  // Suspends those of disconnected_disks that have now failed several attempts of one checkpoint.
+  void finish_attempt(bool is_success, const DiskMask& disconnected_disks);
+
   [[nodiscard]] size_t get_disk_count() const { return disks_.size(); }
   [[nodiscard]] const DiskList& get_disks() const { return disks_; }
   [[nodiscard]] Disk& get_disk(size_t disk_index) const { return *disks_[disk_index]; }
@@ -130,6 +139,10 @@ class DiskTable {
   void handle_readability_change(size_t disk_index);
   void handle_tick(size_t disk_index);
   void suspend_disk(size_t disk_index);
+  void record_interruption(const DiskMask& failed_disks);
+  void handle_suspension_expiry();
+  [[nodiscard]] Duration get_reconnection_timeout() const;
+  void update_quorum_timer();
   void end_suspensions();
 
   StoreEnvironment& environment_;
@@ -137,7 +150,9 @@ class DiskTable {
   Geometry geometry_;
   uint32_t generation_ = 0;
   DiskList disks_;
+  bool is_attempt_running_ = false;
   std::unique_ptr<Timer> suspension_timer_;
+  std::unique_ptr<Timer> quorum_timer_;  // Pending while the usable disks lack a write quorum.
 };
 
 }  // namespace pairstore::stripes

@@ -74,7 +74,7 @@ Task<> Rebuilder::rebuild_segments(SegmentId& next_id, Pacer& pacer) {
 }
 
 void Rebuilder::report_lost_rows(const Segment& segment, uint32_t first_row,
-                                 const StripeScan& scan) {
+                                 const StripeScan& scan) const {
   if (scan.get_lost_row_count() == 0 || segment.is_deleted) return;
   environment_.logger.log_error("{} rows from row {} of segment {} cannot be rebuilt",
                                 scan.get_lost_row_count(), first_row, segment.id);

@@ -32,7 +32,7 @@ class Rebuilder {
   // Read errors block the scan at first_row. Once they have lasted kReadErrorTimeout, reports the
   // lost rows and writes all others, as a last resort for reads. None of them becomes valid.
   Task<> handle_read_errors(SegmentPointer segment, uint32_t first_row, Pacer& pacer);
-  void report_lost_rows(const Segment& segment, uint32_t first_row, const StripeScan& scan);
+  void report_lost_rows(const Segment& segment, uint32_t first_row, const StripeScan& scan) const;
 
   StoreEnvironment& environment_;
   SegmentTable& table_;

@@ -124,6 +124,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
 
   Task<> begin_checkpoint() override {
     co_await writer_.begin_checkpoint();
+    disks_.begin_attempt();
     for (size_t disk_index = 0; disk_index < disks_.get_disk_count(); ++disk_index) {
       written_disks_[disk_index].rebuilt_bytes = disks_.get_disk(disk_index).rebuilt_bytes;
     }
@@ -147,6 +148,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
 
   Task<Status> flush() override {
     Status status = co_await writer_.flush();
+    disks_.finish_attempt(status.has_value(), writer_.get_disconnected_disks());
     table_.handle_row_count_change();
     // A disk that the stripes left out may have returned before the flush.
     if (table_.get_degraded_bytes() > 0) rebuilder_.check_for_work();

@@ -199,6 +199,7 @@ void StripeWriter::check_written_disks() {
   for (const auto& [disk_index, failure_count] : attempt_->initial_failure_counts) {
     const Disk& disk = disks_.get_disk(disk_index);
     if (disk.is_usable() && disk.queue.get_failure_count() == failure_count) continue;
+    if (!disk.state.is_available) attempt_->disconnected_disks.set(disk_index);
     record_result(*attempt_,
                   make_error(ErrorCode::kUnavailable, "disk {} failed or fell behind before a sync",
                              disks_.get_disk_name(disk_index)));
@@ -245,6 +246,7 @@ Task<Status> StripeWriter::flush() {
   check_written_disks();
 
   const auto attempt = std::exchange(attempt_, std::make_shared<Attempt>());
+  disconnected_disks_ = attempt->disconnected_disks;
   waiting_groups_.clear();
   send_queue_.clear();
   next_column_ = 0;

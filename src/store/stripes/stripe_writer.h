@@ -26,6 +26,8 @@ class StripeWriter {
   Task<> wait_for_write_capacity();
   Task<Status> flush();
   void handle_disk_change();
+  // Returns the disks that the last flush() had written to, and whose shelves then disconnected.
+  [[nodiscard]] DiskMask get_disconnected_disks() const { return disconnected_disks_; }
 
  private:
   // Consecutive stripes of one segment. Each of its columns is one write.
@@ -45,6 +47,7 @@ class StripeWriter {
     uint64_t in_flight_bytes = 0;  // The part of pending_bytes that has been sent.
     uint64_t copied_bytes = 0;     // The part of pending_bytes in groups with copied blocks.
     size_t pending_sync_count = 0;
+    DiskMask disconnected_disks;
     Status status;
   };
 
@@ -72,6 +75,7 @@ class StripeWriter {
   std::shared_ptr<Attempt> attempt_ = std::make_shared<Attempt>();
   // The disks that were usable when the previous attempt failed. Empty if it succeeded.
   DiskMask disks_of_failed_attempt_;
+  DiskMask disconnected_disks_;
   DiskMask initially_suspended_disks_;  // At begin_checkpoint().
   std::map<SegmentId, std::unique_ptr<StripeBuffer>> open_stripes_;
   std::map<SegmentId, StripeGroup> open_groups_;

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`disk add` works online, by the steps of docs/disks.md.
 
 A pool is created with 2 data disks per shelf. data_disks_per_shelf is raised to 3 and `disk add`

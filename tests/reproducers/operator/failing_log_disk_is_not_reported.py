@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`status` and PairstoreShelfDiskFailed report a log disk that cannot be used.
 
 Every write to the log disk of pair0-shelf0 fails, except in its label. The owner records one

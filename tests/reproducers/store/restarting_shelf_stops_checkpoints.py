@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """The pool continues without one faulty shelf, and requests stall at most 15 s.
 
 All shelves write 10 MiB/s, so a checkpoint takes a few seconds. One shelf crashes and restarts

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A 4+2 pool survives the loss of any two disks, and a disk whose writes keep failing is left out.
 
 fsync fails with EIO on one data disk in each of two shelves. Each failure disconnects the whole

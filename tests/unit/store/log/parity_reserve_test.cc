@@ -49,6 +49,17 @@ TEST_P(ParityReserveTest, FullPoolKeepsParityWithAShelfDown) {
   expect_model_contents();
 }
 
+TEST_P(ParityReserveTest, RaisedCapacityIsNotOfferedWithoutTheReserve) {
+  write_blocks(list_blocks(full_range_));
+  PoolConfig& pool = cluster_.pairs[0].pools[0];
+  const uint64_t capacity_bytes = std::exchange(pool.capacity_bytes, 8 * pool.capacity_bytes);
+  disks_.set_shelf_available(1, false);
+  reopen_store();
+  ASSERT_TRUE(store_->get_disk_manager().get_redundancy_status().lacks_parity_reserve());
+  expect_parity_during_overwrites(full_range_);
+  EXPECT_EQ(store_->get_usage().max_capacity_bytes, capacity_bytes);
+}
+
 TEST_P(ParityReserveTest, PoolThatFillsWithAShelfDownKeepsParity) {
   commit_changes({});
   disks_.set_shelf_available(1, false);

@@ -86,6 +86,26 @@ TEST_F(StripeWriteTest, DiskWhoseWritesKeepFailingIsLeftOutAndTriedAgain) {
   EXPECT_THAT(list_defects(), IsEmpty());
 }
 
+TEST_F(StripeWriteTest, ShelfThatFailsEveryAttemptStaysOutUntilTheCheckpointEnds) {
+  const auto try_commit_with_restart = [this] {
+    const uint64_t sync_count = disks_.get_counters().sync_count;
+    Task<Status> attempt = try_commit_blocks(100, SegmentWidth::kAvailableDisks);
+    bed_.run_until([&] { return disks_.get_counters().sync_count > sync_count; });
+    disks_.set_shelf_available(1, false);
+    Status status = bed_.run_task(std::move(attempt));
+    disks_.set_shelf_available(1, true);
+    return status;
+  };
+  for (int count = 0; count < 3; ++count) EXPECT_FALSE(try_commit_with_restart());
+  disks_.set_shelf_available(0, false);  // A reconnection ends no such suspension.
+  disks_.set_shelf_available(0, true);
+  bed_.run_task(array_->begin_checkpoint());
+  bed_.run_for(std::chrono::seconds(60));
+  EXPECT_TRUE(try_commit_with_restart());
+  bed_.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(get_disk_status({1, 0}).health(), proto::DISK_HEALTH_ONLINE);
+}
+
 TEST_F(StripeWriteTest, ShelfRestartBeforeTheSyncFailsTheFlush) {
   Task<Status> attempt = try_commit_blocks(100, SegmentWidth::kAvailableDisks);
   bed_.run_until([this] { return disks_.get_counters().sync_count > 0; });
