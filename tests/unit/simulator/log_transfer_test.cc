@@ -395,6 +395,7 @@ TEST(LogTransferTest, TheSearchCrossesADestroyedRangeAtTheStartOfABurst) {
                            Bytes((kBurstWriteCount - 1) * kTransferGroupSize));
       shelf.power_on();
     }
+    pair.cluster.continue_without_stopped_partners();
     pair.owner.power_on();
     EXPECT_FALSE(pair.wait_for_owner());
     EXPECT_THAT(pair.owner.get_status().takeover_obstacle(),
@@ -430,6 +431,7 @@ TEST(LogTransferTest, APowerCutReadsOnlyTheHolesOfTheJournal) {
       pair.get_journal_file(0).overwrite_bytes(offset, Bytes(256 * kKiB));
     }
     pair.reset_counters();
+    pair.cluster.continue_without_stopped_partners();
     pair.owner.power_on();
     pair.write_bytes(kTransferWriteSize);
     EXPECT_LE(pair.get_read_bytes(), (2 * kMiB) + kTailSearchBytes);
