@@ -1,0 +1,34 @@
+# Known issue: shows in every run.
+"""A program with an instance_name replaces its namesake, on any machine of its host.
+
+The program crashes on machine 1, and its volume moves. Its restart on machine 2 is refused.
+--control leaves the move out.
+--expiry lets the crashed process's session expire (session.expiry = 3s) instead of the move.
+"""
+
+import sys
+import time
+
+from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
+from harness.machines import make_machine
+from writer_support import LibraryProcess
+
+
+def run_case(stack, directory):
+    has_expiry = "--expiry" in sys.argv and not IS_CONTROL
+    cluster = start_cluster(stack, directory,
+                            settings={"session.expiry": '"3s"'} if has_expiry else {})
+    cluster.create_volume("records")
+    db1 = register_host(cluster, "db1", "records")
+    predecessor = LibraryProcess(stack, directory, make_machine(db1, "machine1"), "pharmacy-db-1")
+    predecessor.open_and_write("records", "1").process.kill()
+    if has_expiry:
+        time.sleep(6)
+    elif not IS_CONTROL:
+        cluster.run("volume", "move", "records", "--to", "pair0-b")
+    successor = LibraryProcess(stack, directory, make_machine(db1, "machine2"), "pharmacy-db-1")
+    reply = successor.execute_command("open", "records")
+    return reply != "ok", f"the successor's open_volume() got {reply!r}"
+
+
+run_scenario(run_case)
