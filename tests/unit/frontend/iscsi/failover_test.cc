@@ -90,7 +90,10 @@ TEST_F(IscsiFailoverTest, IsolatedOwnerClosesItsSessionsAndAcceptsNoLogin) {
 }
 
 TEST_F(IscsiFailoverTest, IsolatedOwnerResumesIfNoPartnerHasTakenThePool) {
-  cluster_.get_controller(1).get_process().freeze();
+  cluster_.get_controller(1).power_off();
+  // Unless the mirror is stale before the cut, the owner also waits for its partner afterwards.
+  world_.run_for(seconds(5));
+  ASSERT_EQ(write_block(home_, '0'), StatusCode::kGood);
   cluster_.set_controller_isolated(0, true);
   submit_write(home_, '1');
   ASSERT_TRUE(wait_until_closed(home_, seconds(6)));
