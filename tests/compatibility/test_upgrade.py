@@ -154,6 +154,7 @@ def test_upgraded_pair_survives_the_loss_of_both_journals(unstarted_cluster, uns
     delete_journals(cluster, CONTROLLERS)
     cluster.run_dev("throttle", *SHELVES, "--rate", "0")
     cluster.run_dev("start", "pair0-b", *SHELVES[1:])
+    cluster.continue_without("pair0-a")
     cluster.wait_for_pools(state="online")
     for writer in writers:
         writer.verify_contents()
