@@ -1,0 +1,41 @@
+# Known issue: shows in some runs.
+"""Another boot that takes a volume fences the old boot, also after a move.
+
+An iSCSI host with a path to only one controller writes and logs out, and the volume moves. A clone
+at another address takes the volume, writes N and logs out. The original logs in again, and its
+write of O succeeds.
+--control creates the volume in the destination, and leaves the move out.
+"""
+
+import time
+
+from client_support import IS_CONTROL, run_scenario, start_cluster
+from writer_support import StockHost, read_first_byte
+
+from harness.cluster import STALL_TOLERANT_SETTINGS
+
+
+def connect_and_write(host, source_host, character):
+    path = host.connect_path(0, source_host)
+    result = path.write_sector(character)
+    path.disconnect()
+    time.sleep(1)
+    return result
+
+
+def run_case(stack, directory):
+    cluster = start_cluster(stack, directory, "--pairs", "2", pool_size="128M",
+                            settings=STALL_TOLERANT_SETTINGS)
+    cluster.create_volume("records", controller="pair1-a" if IS_CONTROL else "pair0-a")
+    host = StockHost(cluster, "iscsi", "db1", "records")
+    assert connect_and_write(host, "127.0.1.10", "1") == "ok"
+    if not IS_CONTROL:
+        cluster.run("volume", "move", "records", "--to", "pair1-a")
+        host.locate_volume()
+    assert connect_and_write(host, "127.0.1.20", "N") == "ok"
+    result = connect_and_write(host, "127.0.1.10", "O")
+    value = read_first_byte(stack, directory, cluster, "records")
+    return value != "N", f"the replaced machine's write got {result!r}; the sector holds {value!r}"
+
+
+run_scenario(run_case)
