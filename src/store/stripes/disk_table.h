@@ -65,7 +65,9 @@ struct Disk {
   [[nodiscard]] bool is_original_missing() const { return is_replaced || is_rolled_back; }
   [[nodiscard]] bool needs_rebuild() const { return is_original_missing() || is_too_small; }
   // Includes a failed, stalled or suspended disk, which reads use as a last resort.
-  [[nodiscard]] bool is_intact() const { return state.is_available && !is_original_missing(); }
+  [[nodiscard]] bool is_intact() const {
+    return state.is_available && !is_original_missing() && !queue.is_unreadable();
+  }
   [[nodiscard]] bool is_usable() const {
     return is_in_service() && speed != DiskSpeed::kStalled && !is_suspended && !needs_rebuild();
   }

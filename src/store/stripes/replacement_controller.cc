@@ -17,6 +17,7 @@ ReplacementController::ReplacementController(StoreEnvironment& environment, Disk
       on_invalidation_(std::move(on_invalidation)),
       retry_timer_(environment.runtime.create_timer([this] {
         reinstalled_disks_.reset();
+        is_awaiting_probes_ = false;
         start_safe_rebuilds();
       })) {}
 
@@ -31,13 +32,23 @@ bool ReplacementController::can_rebuild_together(const DiskMask& candidates) con
          disks_.has_write_quorum(disks_.select_disks(&Disk::is_intact));
 }
 
-void ReplacementController::start_safe_rebuilds() {
-  const DiskMask candidates = disks_.select_disks([](const Disk& disk) {
+DiskMask ReplacementController::select_candidates() const {
+  return disks_.select_disks([](const Disk& disk) {
     return disk.needs_rebuild() &&
            (disk.is_replaced ? disk.state.is_available : disk.is_in_service());
   });
+}
+
+void ReplacementController::handle_restore() {
+  is_awaiting_probes_ = !table_.get_segments().empty() && select_candidates().any();
+  start_safe_rebuilds();
+}
+
+void ReplacementController::start_safe_rebuilds() {
+  const DiskMask candidates = select_candidates();
   if (candidates.none()) return;
   if (!retry_timer_->is_pending()) retry_timer_->start(kReplacementRetryInterval);
+  if (is_awaiting_probes_) return;
   // The decision comes first, because an invalidated disk counts as intact.
   DiskMask safe_disks = can_rebuild_together(candidates) ? candidates : DiskMask();
   for (size_t index = 0; index < disks_.get_disk_count(); ++index) {

@@ -15,18 +15,23 @@ class ReplacementController {
   // Starts each rebuild that is safe, and retries the others periodically. Requires that every
   // segment is restored.
   void start_safe_rebuilds();
+  // A new owner does not know yet which disks are unreadable. If disks need a rebuild already, it
+  // decides at the first retry, after its first probes.
+  void handle_restore();
   // See DiskManager.
   Status accept_replacement(size_t disk_index, bool accepts_data_loss);
   // True if some data is not readable from the other disks.
   [[nodiscard]] bool is_required(size_t disk_index) const;
 
  private:
+  [[nodiscard]] DiskMask select_candidates() const;
   [[nodiscard]] bool can_rebuild_together(const DiskMask& candidates) const;
 
   StoreEnvironment& environment_;
   DiskTable& disks_;
   const SegmentTable& table_;
   Callback<> on_invalidation_;
+  bool is_awaiting_probes_ = false;
   DiskMask reinstalled_disks_;  // Since retry_timer_ last expired.
   std::unique_ptr<Timer> retry_timer_;
 };

@@ -23,7 +23,7 @@ struct Segment : SegmentDescriptor {
   DiskMask preferred_disks;  // At the same time.
   // Background I/O keeps a deleted segment alive, but must not write to it.
   bool is_deleted = false;
-  // By column: the highest valid_row_count that an invalidation has reset under this owner.
+  // By column: the highest valid_row_count that an invalidation has reset.
   std::array<uint32_t, kMaxColumnCount> invalidated_row_counts{};
 
   [[nodiscard]] uint32_t get_max_stripe_row_count() const {
@@ -60,6 +60,27 @@ struct Segment : SegmentDescriptor {
     for (size_t column = 0; column < column_count; ++column) {
       if (!is_column_written(column) || columns[column].valid_row_count != row_count) continue;
       descriptor.columns[column].valid_row_count = appended_row_count;
+    }
+    return descriptor;
+  }
+
+  // Like get_flushed_descriptor(), but with the lowest disk_generation that keeps all valid rows.
+  // Columns that were invalidated after it store invalidated_row_counts, which a restore recovers
+  // when it applies those invalidations again.
+  [[nodiscard]] SegmentDescriptor get_stored_descriptor() const {
+    SegmentDescriptor descriptor = get_flushed_descriptor();
+    uint32_t min_generation = 0;
+    for (size_t column = 0; column < column_count; ++column) {
+      if (descriptor.columns[column].valid_row_count == 0) continue;
+      min_generation = std::max(min_generation, disks[column]->record.invalidation_generation);
+    }
+    for (size_t column = 0; column < column_count; ++column) {
+      if (invalidated_row_counts[column] == 0 ||
+          disks[column]->record.invalidation_generation <= min_generation) {
+        continue;
+      }
+      descriptor.columns[column].valid_row_count = invalidated_row_counts[column];
+      descriptor.disk_generation = std::min(disk_generation, min_generation);
     }
     return descriptor;
   }

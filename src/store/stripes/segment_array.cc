@@ -103,7 +103,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
   SegmentDescriptor describe_segment(SegmentId segment_id) const override {
-    return table_.get_segment(segment_id)->get_flushed_descriptor();
+    return table_.get_segment(segment_id)->get_stored_descriptor();
   }
 
   Status restore_segment(SegmentId segment_id, const SegmentDescriptor& descriptor) override {
@@ -118,7 +118,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     read_prober_.start_task();
     if (!table_.get_segments().empty()) first_probes_ = send_first_probes();
     is_restored_ = true;
-    replacements_.start_safe_rebuilds();
+    replacements_.handle_restore();
     request_relocation();
   }
 

@@ -56,6 +56,19 @@ class RedundancyTest : public SegmentArrayFixture {
       return disk == address;
     };
   }
+  void fail_shelf_reads(size_t shelf_index) {
+    disks_.get_options().is_block_unreadable = [shelf_index](DiskAddress disk, uint64_t /*index*/) {
+      return disk.shelf_index == shelf_index;
+    };
+  }
+  // Also lets the owner detect the read errors.
+  void make_shelf_unreadable(size_t shelf_index) {
+    fail_shelf_reads(shelf_index);
+    run_scrub();
+    for (const DiskAddress disk : disks_.list_shelf_disks(shelf_index)) {
+      ASSERT_EQ(get_disk_status(disk).health(), proto::DISK_HEALTH_UNREADABLE);
+    }
+  }
   void end_read_errors() { disks_.get_options().is_block_unreadable = nullptr; }
 
   uint64_t get_reported_degraded_bytes() {
@@ -172,6 +185,57 @@ TEST_F(RedundancyTest, DiskThatFailsEveryReadIsReportedByEachOwner) {
   end_read_errors();
   wait_for_rebuild();
   EXPECT_EQ(get_disk_status(disk).health(), proto::DISK_HEALTH_ONLINE);
+}
+
+TEST_F(RedundancyTest, EachOwnerAwaitsOriginalsWhileAnotherShelfIsUnreadable) {
+  commit_blocks(300);
+  make_shelf_unreadable(0);
+  for (const DiskAddress disk : disks_.list_shelf_disks(1)) disks_.hide_original_disk(disk);
+  for (int owner_count = 0; owner_count < 2; ++owner_count) {
+    bed_.run_for(seconds(5));
+    EXPECT_EQ(get_disk_status({1, 0}).health(), proto::DISK_HEALTH_MISSING);
+    EXPECT_EQ(get_disk_status({1, 1}).health(), proto::DISK_HEALTH_MISSING);
+    reopen_array();
+  }
+  for (const DiskAddress disk : disks_.list_shelf_disks(1)) disks_.restore_original_disk(disk);
+  EXPECT_EQ(get_disk_status({1, 0}).health(), proto::DISK_HEALTH_ONLINE);
+  expect_all_blocks_readable();
+}
+
+TEST_F(RedundancyTest, EachOwnerReadsRestoredOriginalsAfterTheirInvalidation) {
+  commit_blocks(300);
+  fail_shelf_reads(0);
+  for (const DiskAddress disk : disks_.list_shelf_disks(1)) disks_.hide_original_disk(disk);
+  ASSERT_EQ(get_disk_status({1, 0}).health(), proto::DISK_HEALTH_REBUILDING);
+  for (int owner_count = 0; owner_count < 2; ++owner_count) {
+    bed_.run_for(seconds(5));
+    commit_blocks(0);
+    reopen_array();
+    EXPECT_GT(get_disk_status({1, 0}).missing_bytes(), 0);
+  }
+  for (const DiskAddress disk : disks_.list_shelf_disks(1)) disks_.restore_original_disk(disk);
+  expect_all_blocks_readable();
+  // The rebuild makes the originals valid again, without shelf 0.
+  for (const DiskAddress disk : disks_.list_shelf_disks(1)) {
+    ASSERT_TRUE(array_->accept_replacement(disk, true));
+  }
+  ASSERT_TRUE(bed_.run_until([this] { return !array_->get_redundancy_status().has_rebuild(); }));
+  commit_blocks(0);
+  reopen_array();
+  EXPECT_EQ(get_disk_status({1, 0}).missing_bytes(), 0);
+  disks_.set_shelf_available(0, false);
+  expect_all_blocks_readable();
+}
+
+TEST_F(RedundancyTest, FailedDiskIsRequiredWhileAnotherShelfIsUnreadable) {
+  commit_blocks(300);
+  ASSERT_TRUE(array_->fail_disk({1, 0}));
+  make_shelf_unreadable(0);
+  EXPECT_TRUE(get_disk_status({1, 0}).is_required());
+  disks_.hide_original_disk({1, 0});
+  EXPECT_FALSE(array_->accept_replacement({1, 0}, false));
+  disks_.restore_original_disk({1, 0});
+  expect_all_blocks_readable();
 }
 
 TEST_F(RedundancyTest, BadSectorsInDifferentRowsFailNoReadAndNoScrub) {

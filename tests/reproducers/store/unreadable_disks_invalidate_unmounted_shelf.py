@@ -1,0 +1,69 @@
+"""Restoring the original files of a shelf that started empty loses nothing.
+
+Both disks of shelf 0 fail every read, and are `unreadable`. Shelf 1 then starts without its data
+disk files. The owner counts the unreadable disks as intact, so it invalidates shelf 1 instead of
+waiting for the originals. Those are restored, so four unchanged columns are readable. After a
+takeover, hosts get I/O errors. Release b565d36 reads everything.
+
+--control leaves shelf 1's files in place.
+"""
+import os
+import sys
+import time
+
+import nbd
+from store_support import KIB, MIB, Cluster, SetupError, run_script
+
+VOLUME_SIZE = 8 * MIB
+READ_SIZE = 256 * KIB
+
+
+def list_read_failures(handle, contents):
+    failures = []
+    for offset in range(0, VOLUME_SIZE, READ_SIZE):
+        buffer = nbd.Buffer(READ_SIZE)
+        cookie = handle.aio_pread(buffer, offset)
+        deadline = time.monotonic() + 10
+        try:
+            while not handle.aio_command_completed(cookie):
+                if time.monotonic() > deadline:
+                    return [*failures, "timeout"]
+                handle.poll(100)
+            if not contents.startswith(buffer.to_bytearray(), offset):
+                failures.append("wrong data")
+        except nbd.Error as error:
+            failures.append(error.errno)
+    return failures
+
+
+def restart_shelf(cluster, source_suffix, destination_suffix):
+    cluster.run_dev("kill", "pair0-shelf1")
+    for disk_index in range(0 if "--control" in sys.argv else 2):
+        path = cluster.get_disk_path(1, disk_index)
+        os.rename(path + source_suffix, path + destination_suffix)
+    cluster.run_dev("start", "pair0-shelf1")
+    time.sleep(5)
+
+
+def main():
+    with Cluster("64M", "16M", {"store.read_cache_size": "0"}) as cluster:
+        cluster.mount_failing_disks()
+        cluster.create_volume("records", "8M")
+        handle = cluster.attach("records").handle
+        contents = os.urandom(VOLUME_SIZE)
+        handle.pwrite(contents, 0)
+        cluster.wait_for_checkpoint()
+        for disk_index in range(2):
+            open(f"{cluster.directory}/backing/0-{disk_index}.read", "w").close()
+        if list_read_failures(handle, contents):
+            raise SetupError("reads fail before shelf 1 restarts")
+        restart_shelf(cluster, "", ".original")
+        restart_shelf(cluster, ".original", "")
+        print(f"before the takeover, {len(list_read_failures(handle, contents))} reads fail")
+        cluster.run("takeover", "pair0-a")
+        failures = list_read_failures(handle, contents)
+        print(f"after it, {len(failures)} of 32 reads fail {sorted(set(failures))}")
+        return 1 if failures else 0
+
+
+run_script(main)
