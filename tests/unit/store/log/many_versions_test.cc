@@ -300,25 +300,38 @@ TEST_F(ManyClonesTest, AReadSkipsTheVersionsOfOtherClones) {
 class SnapshotDeletionTest : public LogStoreFixture {
  protected:
   static constexpr uint64_t kChunkCount = 1200;
+  // Disk blocks, with parity, for map pages and one copy of the manifest.
+  static constexpr uint64_t kMaxCheckpointBlocks = 32;
 
   SnapshotDeletionTest() : LogStoreFixture(1, {.max_leaf_entries = 12, .max_children = 4}) {
     write_blocks(list_blocks({1, 0, kChunkCount * kBlocksPerChunk}, kBlocksPerChunk));
     commit_changes({.volume_operations = {{2, 1}}, .written_blocks = {{1, 0}}});
     commit_changes({.volume_operations = {{3, 1}, {4, 1}}});
   }
+
+  void expect_bounded_deletion_writes(uint64_t max_checkpoint_blocks) {
+    const uint64_t initial_bytes = disks_.get_counters().written_bytes;
+    commit_changes({.volume_operations = {{2, 0}}});
+    const size_t checkpoint_count = 1 + finish_background_work();
+    EXPECT_LT(disks_.get_counters().written_bytes - initial_bytes,
+              checkpoint_count * max_checkpoint_blocks * kBlockSize);
+    EXPECT_EQ(store_->get_used_bytes(), kChunkCount * kBlockSize);
+    // The merged layer, and one for each of the volumes 1, 3 and 4.
+    EXPECT_EQ(store_->get_latest_map().families.begin()->second->get_layers().size(), 4);
+    expect_consistent_store();
+  }
 };
 
 TEST_F(SnapshotDeletionTest, OldestSnapshotLeavesTheUnchangedEntriesInPlace) {
-  feature_level_ = kThirdFeatureLevel;  // The limit is for map pages and one copy of the manifest.
-  const uint64_t initial_bytes = disks_.get_counters().written_bytes;
-  commit_changes({.volume_operations = {{2, 0}}});
-  const size_t checkpoint_count = 1 + finish_background_work();
-  EXPECT_LT(disks_.get_counters().written_bytes - initial_bytes,
-            checkpoint_count * 32 * kBlockSize);
-  EXPECT_EQ(store_->get_used_bytes(), kChunkCount * kBlockSize);
-  // The merged layer, and one for each of the volumes 1, 3 and 4.
-  EXPECT_EQ(store_->get_latest_map().families.begin()->second->get_layers().size(), 4);
-  expect_consistent_store();
+  feature_level_ = kThirdFeatureLevel;
+  expect_bounded_deletion_writes(kMaxCheckpointBlocks);
+}
+
+TEST_F(SnapshotDeletionTest, OldestSnapshotLeavesTheUnchangedEntriesInPlaceWithBlobCopies) {
+  feature_level_ = kFourthFeatureLevel;
+  // The manifest, the metadata and the family each have one block. At worst each copy adds a stripe
+  // of one row, which has a block on each of the 6 disks.
+  expect_bounded_deletion_writes(kMaxCheckpointBlocks + (3 * 6));
 }
 
 TEST_F(SnapshotDeletionTest, SnapshotWithoutOwnChangesNeedsNoSweep) {
