@@ -4,6 +4,7 @@
 
 #include "manager/admin/pair_load.h"
 #include "manager/admin/running_configuration.h"
+#include "protocol/pool_space.h"
 
 namespace pairstore {
 namespace {
@@ -22,7 +23,8 @@ Task<Result<Samples>> fetch_samples(Runtime& runtime, const ClusterConfig& confi
   for (size_t index = 0; index < views.size(); ++index) {
     const PoolLocator& pool = views[index].pool;
     const proto::PoolStatus& status = views[index].get_best_reply();
-    const uint64_t capacity_bytes = get_running_configuration(pool, status).pool.capacity_bytes;
+    const uint64_t capacity_bytes = get_usable_capacity_bytes(
+        status.space(), get_running_configuration(pool, status).pool.capacity_bytes);
     const double capacity = capacity_bytes;
     const uint64_t taken_bytes = status.used_bytes() + status.space().reserved_bytes();
     samples[pool.get_pool().name] = {
@@ -35,7 +37,8 @@ Task<Result<Samples>> fetch_samples(Runtime& runtime, const ClusterConfig& confi
         // Release 0.1.0 reports no space, and cannot reserve any.
         .free_bytes =
             status.has_space() ? capacity_bytes - std::min(capacity_bytes, taken_bytes) : 0,
-        .data_generation = views[index].record.data_generation()};
+        .data_generation = views[index].record.data_generation(),
+        .capacity_bytes = capacity_bytes};
   }
   co_return samples;
 }
@@ -108,8 +111,9 @@ PoolLocator Placer::choose_pool(const std::vector<PoolLocator>& candidates, uint
   samples.reserve(candidates.size());
   for (const PoolLocator& pool : candidates) samples.push_back(samples_[pool.get_pool().name]);
   const PoolLocator& chosen = candidates[choose_sample(samples)];
-  samples_[chosen.get_pool().name].provisioned_fraction +=
-      static_cast<double>(size_bytes) / chosen.get_pool().capacity_bytes;
+  PoolSample& sample = samples_[chosen.get_pool().name];
+  sample.provisioned_fraction += static_cast<double>(size_bytes) /
+                                 sample.capacity_bytes.value_or(chosen.get_pool().capacity_bytes);
   choice_times_[chosen.get_pool().name] = std::chrono::steady_clock::now();
   return chosen;
 }

@@ -9,9 +9,10 @@ struct PoolSample {
   bool is_online = false;
   double provisioned_fraction = 0;  // Of the capacity. Thin volumes can take it far above 1.
   double used_fraction = 0;
-  double survivor_load = 0;      // Of the pool's pair. See admin/pair_load.h.
-  uint64_t free_bytes = 0;       // Neither used nor reserved.
-  uint64_t data_generation = 0;  // Increases with each accepted data loss.
+  double survivor_load = 0;                // Of the pool's pair. See admin/pair_load.h.
+  uint64_t free_bytes = 0;                 // Neither used nor reserved.
+  uint64_t data_generation = 0;            // Increases with each accepted data loss.
+  std::optional<uint64_t> capacity_bytes;  // The usable one.
 };
 
 // Returns the index of the best of samples for a new volume. Requires that samples is not empty.

@@ -152,6 +152,9 @@ struct StoreUsage {
   uint64_t map_bytes = 0;       // The pages of the block map.
   // The largest capacity for which the disks have space. The configured one can be higher.
   uint64_t max_capacity_bytes = UINT64_MAX;
+  // used_bytes may include overwritten and trimmed blocks below ownership pages that were detached,
+  // and falls once their disks are back. False for pages that are known to be lost.
+  bool is_recount_pending = false;
   StoreAppendedBytes appended_bytes;
 };
 

@@ -81,6 +81,22 @@ def test_processes_export_the_metrics_of_the_rules_and_the_manual(cluster, base_
     assert set(re.findall(r"`(pairstore_\w+)`", section)) == exported_names
 
 
+def test_reported_capacity_is_limited_until_the_disks_grow(unstarted_cluster):
+    cluster = unstarted_cluster
+    cluster.start(pool_size="32M", journal_size="8M").stop()
+    config = re.sub("data_disk_size = .*", "", cluster.config_path.read_text())
+    cluster.config_path.write_text(config.replace('capacity = "32M"', 'capacity = "128M"'))
+    cluster.run_dev("up")
+    port = get_metrics_ports(cluster)["pair0-a"]
+    [pool] = cluster.get_pools("pair0-a")
+    assert 32 * 2**20 <= pool["capacity_bytes"] < 64 * 2**20
+    wait_for_metric(port, "pool_capacity_bytes", pool["capacity_bytes"], pool=POOL)
+
+    cluster.run("disk", "grow")
+    cluster.wait_for_pools(capacity_bytes=128 * 2**20)
+    wait_for_metric(port, "pool_capacity_bytes", 128 * 2**20, pool=POOL)
+
+
 def test_counters_match_the_requests(cluster, start_gateway):
     port = get_metrics_ports(cluster)["pair0-a"]
     handle = start_gateway(cluster.create_volume("data")).connect("data")

@@ -6,6 +6,7 @@
 #include "manager/admin/pair_load.h"
 #include "manager/admin/running_configuration.h"
 #include "protocol/disk_health.h"
+#include "protocol/pool_space.h"
 #include "store/disk_manager.h"
 
 namespace pairstore {
@@ -116,6 +117,7 @@ Json describe_pool(const PoolView& view) {
   const proto::RedundancyStatus& redundancy = reply.redundancy();
   const size_t owner_index = view.record.current_owner() == view.get_controller_name(0) ? 0 : 1;
   const proto::PoolSpace& space = reply.space();
+  const uint64_t capacity_bytes = get_usable_capacity_bytes(space, pool.capacity_bytes);
   const std::string offline_reason = view.get_offline_reason();
   const std::string takeover_obstacle = view.get_takeover_obstacle();
   const uint64_t journal_size_bytes = reply.journal_size_bytes() != 0
@@ -148,13 +150,13 @@ Json describe_pool(const PoolView& view) {
           {"journal_lost_range_count",
            sum_over_controllers(view, &proto::PoolStatus::journal_lost_range_count)},
           {"used_bytes", reply.used_bytes()},
-          {"capacity_bytes", pool.capacity_bytes},
+          {"capacity_bytes", capacity_bytes},
           {"reserved_bytes", space.reserved_bytes()},
           {"provisioned_bytes",
            std::min(reply.provisioned_sector_count(), UINT64_MAX / kSectorSize) * kSectorSize},
           {"snapshot_bytes", space.snapshot_bytes()},
-          {"nearly_full", reply.used_bytes() + space.reserved_bytes() >
-                              pool.capacity_bytes * kNearlyFullPercent / 100},
+          {"nearly_full",
+           reply.used_bytes() + space.reserved_bytes() > capacity_bytes * kNearlyFullPercent / 100},
           {"full", space.is_full()},
           {"days_until_full", space.has_days_until_full() ? Json(space.days_until_full()) : Json()},
           {"yielding_volumes", Json(std::vector<std::string>(reply.yielding_volume_names().begin(),

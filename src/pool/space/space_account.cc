@@ -58,10 +58,12 @@ SpaceAccount::SpaceAccount(Dependencies dependencies)
       checkpointer_(dependencies.checkpointer),
       on_lookup_(std::move(dependencies.on_lookup)),
       resolver_(state_, store_, [this] { on_lookup_(); }),
-      shared_space_(dependencies.clock, store_, [this] {
-        update_promises();
-        on_lookup_();
-      }) {
+      shared_space_(dependencies.clock, store_,
+                    [this] {
+                      update_promises();
+                      on_lookup_();
+                    }),
+      recount_timer_(dependencies.clock.create_timer([this] { on_lookup_(); })) {
   update_promises();
 }
 
@@ -116,8 +118,12 @@ Result<AdmissionResult> SpaceAccount::try_allocate_blocks(RecordHeader& header) 
   const uint64_t used_bytes = store_.get_used_bytes();
   const uint64_t journal_bytes = state_.get_allocation_bytes();
   const uint64_t allocation_limit = get_allocation_limit(capacity_bytes_);
-  if (used_bytes + journal_bytes + header.allocation_bytes >
-      std::max(allocation_limit, used_bytes + kMinCheckpointBytes)) {
+  const uint64_t allocated_bytes = used_bytes + journal_bytes + header.allocation_bytes;
+  // Until a recount, overwrites take space too, so kMinCheckpointBytes would fill the disks.
+  if (allocated_bytes > allocation_limit && try_wait_for_recount()) {
+    return AdmissionResult::kFlowMustWait;
+  }
+  if (allocated_bytes > std::max(allocation_limit, used_bytes + kMinCheckpointBytes)) {
     request_urgent_checkpoint();
     return AdmissionResult::kPoolMustWait;
   }
@@ -175,6 +181,8 @@ Result<AdmissionResult> SpaceAccount::try_admit_command(FlowId flow_id,
   const uint64_t free_bytes = get_free_bytes();
   if (*added_bytes + growth_bytes <= free_bytes) return admit_flow(flow_id);
   const uint64_t blocked_offset = block_flow(flow_id);
+  if (*added_bytes <= capacity_bytes_ && try_wait_for_recount())
+    return AdmissionResult::kFlowMustWait;
   const bool may_fit =
       *added_bytes <= free_bytes && state_.get_ring().get_tail().offset < blocked_offset;
   if (may_fit || (*added_bytes <= capacity_bytes_ && may_journal_free_space(blocked_offset)) ||
@@ -241,6 +249,10 @@ void SpaceAccount::update_promises() {
   }
 }
 
+uint64_t SpaceAccount::get_capacity_bytes() const {
+  return std::max(capacity_bytes_, excess_map_bytes_ + kBlockSize) - excess_map_bytes_;
+}
+
 uint64_t SpaceAccount::get_promised_bytes() const {
   uint64_t promised_bytes = volume_promise_bytes_;
   for (const auto& [move_id, promise] : import_promises_) promised_bytes += promise.unused_bytes;
@@ -289,9 +301,21 @@ std::optional<uint64_t> SpaceAccount::try_measure_growth(RecordHeader& header) {
   return growth_bytes;
 }
 
+bool SpaceAccount::try_wait_for_recount() {
+  if (!store_.get_usage().is_recount_pending) return false;
+  record_probe("space.waits_for_recount");
+  // The store requests the checkpoints of the recount itself.
+  if (state_.get_allocation_bytes() > 0 || may_journal_free_space(UINT64_MAX)) {
+    request_urgent_checkpoint();
+  }
+  if (!recount_timer_->is_pending()) recount_timer_->start(kUnavailableReadRetryDelay);
+  return true;
+}
+
 // may_fit means that only the estimated growth of the journal's records is in the way.
 Result<AdmissionResult> SpaceAccount::delay_or_refuse_write(FlowId flow_id, bool may_fit) {
   const uint64_t blocked_offset = block_flow(flow_id);
+  if (try_wait_for_recount()) return AdmissionResult::kFlowMustWait;
   const TimePoint now = clock_.get_time();
   if (!reclaim_wait_start_ && store_.is_reclaiming()) reclaim_wait_start_ = now;
   const bool awaits_reclaim = reclaim_wait_start_ && now - *reclaim_wait_start_ < kMaxReclaimWait;

@@ -22,7 +22,8 @@ namespace pairstore {
 //
 // A request that may lack space waits, with only its own flow, for the checkpoint of the records
 // before it. Meanwhile the growth of every write is measured, so that the answer is final then.
-// The temporary snapshots of moves are released before any request is refused.
+// The temporary snapshots of moves are released before any request is refused. None is refused
+// while StoreUsage::is_recount_pending.
 //
 // It stores nothing. A new owner counts each record of the journal as growth until its checkpoint.
 class SpaceAccount {
@@ -49,8 +50,9 @@ class SpaceAccount {
   // Call after each checkpoint.
   void update_promises();
 
-  // The configured capacity, or less if the disks have not grown with it.
-  [[nodiscard]] uint64_t get_capacity_bytes() const { return capacity_bytes_; }
+  // The configured capacity, or less if the disks have not grown with it or the block map exceeds
+  // its allowance. At least one block.
+  [[nodiscard]] uint64_t get_capacity_bytes() const;
   // Returns a suffix for a message, which is empty unless the disks or the map limit the capacity.
   [[nodiscard]] std::string describe_capacity_limit() const;
   // As of the last checkpoint.
@@ -77,6 +79,8 @@ class SpaceAccount {
   void update_map_space();
   // Returns the additional space that the record takes, or nullopt until the store has answered.
   std::optional<uint64_t> try_measure_growth(RecordHeader& header);
+  // Returns true, and schedules a retry, if the store's used bytes may be too high for now.
+  bool try_wait_for_recount();
   Result<AdmissionResult> delay_or_refuse_write(FlowId flow_id, bool may_fit);
   AdmissionResult admit_write(const RecordHeader& header, uint64_t growth_bytes);
   AdmissionResult admit_flow(FlowId flow_id);
@@ -118,6 +122,7 @@ class SpaceAccount {
   Callback<> on_lookup_;
   SharingResolver resolver_;
   SharedSpaceMeter shared_space_;  // For the reserved volumes.
+  std::unique_ptr<Timer> recount_timer_;
   uint64_t excess_map_bytes_ = 0;
   // get_hole_entry_bytes() of the records whose entries the store may have yet to write, by
   // JournalGeneration::begin_offset.

@@ -22,6 +22,7 @@ SpaceReporter::SpaceReporter(Dependencies dependencies)
 
 proto::PoolSpace SpaceReporter::describe_space() const {
   proto::PoolSpace space;
+  space.set_usable_capacity_bytes(dependencies_.account.get_capacity_bytes());
   space.set_reserved_bytes(dependencies_.account.get_promised_bytes());
   space.set_is_full(is_full_ || has_become_full());
   if (const auto days = space.is_full() ? 0.0 : estimate_days_until_full())

@@ -88,6 +88,7 @@ Task<Status> LogStore::open(std::string root) {
   if (!checkpoint) co_return forward_error(checkpoint);
   protected_capacity_bytes_ = checkpoint->protected_capacity_bytes;
   confirmed_ = make_pinned(std::move(*checkpoint), 0);
+  is_recounting_ = is_reclaiming() && confirmed_->map.ownership_tree.detach_count > 0;
   disk_change_time_ = environment_.runtime.get_time();
   if (!environment_.is_read_only) monitor_.start_tasks(confirmed_->suspects);
   request_background_work();
@@ -529,7 +530,11 @@ void LogStore::record_checkpoint_failure(const Error& error) {
 void LogStore::commit_transaction() {
   PAIRSTORE_CHECK(unconfirmed_);
   const std::weak_ptr<const Checkpoint> previous = confirmed_;
+  is_recounting_ |=
+      confirmed_->map.ownership_tree.detached != unconfirmed_->map.ownership_tree.detached;
   confirmed_ = std::exchange(unconfirmed_, nullptr);
+  // The pool learns the used bytes of a reclaim transaction only with the next checkpoint.
+  if (!transaction_.is_reclaim) is_recounting_ &= is_reclaiming();
   reader_.switch_view(*confirmed_->view);
   monitor_.handle_confirmation(std::exchange(transaction_, {}).rewritten_pages);
   array_->confirm_checkpoint();
@@ -614,6 +619,9 @@ StoreUsage LogStore::get_usage() const {
           .degraded_bytes = array_->get_degraded_bytes(),
           .map_bytes = pin_latest_checkpoint()->map_page_count * kBlockSize,
           .max_capacity_bytes = get_max_capacity_bytes(),
+          .is_recount_pending = is_recounting_ ||
+                                monitor_.may_reattach_ownership_pages(confirmed_->map) ||
+                                monitor_.may_reattach_ownership_pages(pin_latest_checkpoint()->map),
           .appended_bytes = {.host_data = log_.get_appended_bytes(LogStream::kHostData),
                              .relocated_data = log_.get_appended_bytes(LogStream::kRelocatedData),
                              .metadata = log_.get_appended_bytes(LogStream::kMetadata)}};

@@ -133,6 +133,7 @@ class LogStore final : public Store {
   std::shared_ptr<const PinnedCheckpoint> unconfirmed_;
   std::optional<CheckpointFailures> checkpoint_failures_;
   std::optional<TimePoint> disk_change_time_;  // Or that of open(). Nullopt before it has ended.
+  bool is_recounting_ = false;  // The sweeps that follow a reattachment of ownership pages run.
   Transaction transaction_;
   SegmentExceptions segment_exceptions_;
   UnreadableMapPages unreadable_pages_;

@@ -148,16 +148,19 @@ Task<> LossMonitor::run_surveys() {
     while (!has_survey_work()) co_await condition_.wait();
     const TimePoint start_time = clock.get_time();
     const uint64_t unavailable_pages = dependencies_.pages.get_counters().unavailable_pages;
+    const uint32_t detach_count = dependencies_.get_map()->ownership_tree.detach_count;
     has_unavailable_block_ = false;
     has_recovered_ = co_await can_reattach_page();
     SectorSets losses;
     co_await survey_page_gaps(losses);
     co_await survey_blocks(losses);
     if (suspects_.has_overflowed && suspects_.blocks.empty()) suspects_.has_overflowed = false;
+    surveyed_detach_count_.reset();
     // Whether a block is lost is unknown while one of its disks is absent.
     if (!has_unavailable_block_ &&
         dependencies_.pages.get_counters().unavailable_pages == unavailable_pages) {
       publish_report(losses);
+      if (!has_recovered_) surveyed_detach_count_ = detach_count;
     }
     if (has_recovered_) dependencies_.on_recovery();
     const Duration pause = kSurveyPauseFactor * (clock.get_time() - start_time);

@@ -47,6 +47,10 @@ class LossMonitor {
   [[nodiscard]] bool has_unprotected_pages() const { return !unprotected_pages_.empty(); }
   [[nodiscard]] DamageSuspects get_suspects() const;
   [[nodiscard]] std::shared_ptr<const LossReport> get_report() const { return report_; }
+  // True if the tree has detached pages that no survey has found to be lost.
+  [[nodiscard]] bool may_reattach_ownership_pages(const BlockMapState& map) const {
+    return map.ownership_tree.detached && surveyed_detach_count_ != map.ownership_tree.detach_count;
+  }
 
  private:
   using MaskMap = absl::btree_map<TreeKey, BlockMask>;
@@ -88,6 +92,9 @@ class LossMonitor {
   std::vector<PageGap> page_gaps_;
   absl::btree_map<BlockAddress, TaggedBlock> unprotected_pages_;  // The PageStore retains them.
   std::optional<IntervalSet> scanned_addresses_;                  // Present while a scan runs.
+  // The ownership tree's detach_count at the last survey, if no page or block of that survey needed
+  // an absent disk or had become readable.
+  std::optional<uint32_t> surveyed_detach_count_;
   bool has_unavailable_block_ = false;  // In the current survey. It needs an absent disk.
   bool has_recovered_ = false;          // In the current survey.
   std::shared_ptr<const LossReport> report_ = std::make_shared<LossReport>();

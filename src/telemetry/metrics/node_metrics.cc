@@ -2,6 +2,7 @@
 
 #include "protocol/disk_health.h"
 #include "protocol/latency_buckets.h"
+#include "protocol/pool_space.h"
 #include "store/disk_manager.h"
 
 namespace pairstore {
@@ -116,8 +117,9 @@ void add_owner_metrics(const PoolLocator& pool, const proto::PoolStatus& status,
                     !status.checkpoint_obstacle().empty());
   metrics.add_gauge("pool_used_bytes", "Stored data, as of the last checkpoint.",
                     status.used_bytes());
-  metrics.add_gauge("pool_capacity_bytes", "Usable capacity.", pool.get_pool().capacity_bytes);
   const proto::PoolSpace& space = status.space();
+  metrics.add_gauge("pool_capacity_bytes", "Usable capacity.",
+                    get_usable_capacity_bytes(space, pool.get_pool().capacity_bytes));
   metrics.add_gauge("pool_reserved_bytes", "Unused space of reserved volumes and incoming moves.",
                     space.reserved_bytes());
   metrics.add_gauge("pool_provisioned_bytes", "Total size of the volumes.",

@@ -92,6 +92,33 @@ TEST_F(AbsentDiskTest, PartialWriteKeepsTheBlockAsItsBase) {
   expect_no_loss_before_or_after_the_shelf_returns();
 }
 
+TEST_F(AbsentDiskTest, RecountIsPendingWhileOverwrittenBlocksAreCountedTwice) {
+  EXPECT_FALSE(store_->get_usage().is_recount_pending);
+  corrupt_block_and_stop_other_shelf(store_->get_latest_map().ownership_tree.root.pointer.checksum);
+  write_range({1, 100, 200});
+  run_background_work();
+  ASSERT_GT(store_->get_used_bytes(), kRange.block_count * kBlockSize);
+  EXPECT_TRUE(store_->get_usage().is_recount_pending);
+  reopen_store();
+  EXPECT_TRUE(store_->get_usage().is_recount_pending);
+
+  disks_.set_shelf_available(stopped_shelf_index_.value(), true);
+  for (int count = 0; count < 1000 && store_->get_usage().is_recount_pending; ++count) {
+    bed_.run_for(100ms);
+    if (bed_.take_checkpoint_request()) commit_batch({});
+  }
+  EXPECT_FALSE(store_->get_usage().is_recount_pending);
+  EXPECT_EQ(store_->get_used_bytes(), kRange.block_count * kBlockSize);
+}
+
+TEST_F(AbsentDiskTest, NoRecountIsPendingForALostOwnershipPage) {
+  damage_page(store_->get_latest_map().ownership_tree.root.pointer);
+  write_range({1, 100, 200});
+  run_background_work();
+  ASSERT_TRUE(store_->get_latest_map().ownership_tree.detached);
+  EXPECT_FALSE(store_->get_usage().is_recount_pending);
+}
+
 class UnavailablePageTest : public AbsentDiskTest,
                             public testing::WithParamInterface<TreeState BlockMapState::*> {};
 
