@@ -41,6 +41,7 @@ run_stage() {
       ;;
     reproducers)
       build_release_tree
+      scripts/build_release.sh b565d36
       # The scripts wait most of the time.
       /usr/bin/python3 -m pytest -q -r fEX -n $(((JOB_COUNT + 1) / 2)) tests/reproducers
       ;;

@@ -92,8 +92,7 @@ class Exchange {
     const Result<Route> route = match_route(request_);
     if (!route) return forward_error(route);
     if (route->required_role != Role::kAnonymous) {
-      if (const Status status = authenticate_client(route->required_role); !status)
-        return forward_error(status);
+      if (const Status status = authenticate_client(*route); !status) return forward_error(status);
     }
     if (principal_.role < route->required_role) return make_refusal(route->required_role);
     if (const Status parsed = parse_request(); !parsed) return forward_error(parsed);
@@ -102,12 +101,14 @@ class Exchange {
     return execute_request(manager_, *route, request_, legacy_id_);
   }
 
-  Status authenticate_client(Role required_role) {
+  Status authenticate_client(const Route& route) {
     constexpr const char* kScheme = "Bearer ";
     const std::string header = message_.get_header("Authorization");
     if (!absl::StartsWithIgnoreCase(header, kScheme)) return {};
+    // Monitoring and recovery must work while every pool is offline.
+    const bool needs_pool = route.required_role == Role::kAdministrator && !route.is_for_recovery;
     const Result<ApiPrincipal> principal =
-        authenticate_token(manager_, header.substr(std::strlen(kScheme)), required_role);
+        authenticate_token(manager_, header.substr(std::strlen(kScheme)), needs_pool);
     if (!principal) {
       // The cause names pools and nodes.
       authentication_failure_ = principal.error().message;

@@ -1,10 +1,12 @@
 #include "manager/move_runner.h"
 
+#include "config/topology.h"
 #include "protocol/api/messages.h"
 
 namespace pairstore {
 namespace {
 
+constexpr const char* kSourcePairPrefix = "source-pairs/";
 constexpr ptrdiff_t kMaxCopyingMoveCount = 8;
 // Includes the moves that only have to end, which can wait long for a pool or its checkpoint.
 constexpr size_t kMaxRunningMoveCount = 128;
@@ -15,10 +17,28 @@ bool is_ready(const std::future<void>& completion) {
   return completion.wait_for(Duration::zero()) == std::future_status::ready;
 }
 
-// False if that is unknown, because the store is new or the cluster file lacks a member pair.
-bool is_pool_removed(const Membership& membership, const std::string& pool_name) {
-  return membership.revision != 0 && membership.check_pairs_are_configured() &&
-         !membership.is_member_pool(pool_name);
+// False if that is unknown, because the store is new, the cluster file lacks a member pair, or
+// neither names the pair of the pool. An outdated cluster file can lack a pool of a member pair.
+bool is_pool_removed(KeyValueStore& store, const Membership& membership,
+                     const std::string& pool_name) {
+  if (membership.revision == 0 || !membership.check_pairs_are_configured() ||
+      membership.is_member_pool(pool_name)) {
+    return false;
+  }
+  const Result<StoredValue> pair_name = store.read_key(kSourcePairPrefix + pool_name);
+  if (!pair_name) return false;
+  return pair_name->is_present() ? membership.get_state(pair_name->value) == PairState::kUnused
+                                 : find_pool(*membership.config, pool_name).has_value();
+}
+
+// Lets is_pool_removed() find the pair of source after that has left the cluster file.
+Status record_source_pair(KeyValueStore& store, const PoolLocator& source) {
+  const std::string key = kSourcePairPrefix + source.get_pool().name;
+  const Result<StoredValue> stored = store.read_key(key);
+  if (!stored) return forward_error(stored);
+  if (stored->value == source.get_pair().name) return {};
+  const auto is_committed = store.commit_transaction({.writes = {{key, source.get_pair().name}}});
+  return is_committed ? Status() : forward_error(is_committed);
 }
 
 }  // namespace
@@ -81,7 +101,7 @@ Status MoveRunner::resume_abandoned_moves(std::set<uint64_t>& previous_ids, Dura
     }
     // An import outlives its export.
     for (const proto::Import& move : listings[index]->imports()) {
-      if (is_pool_removed(*membership, move.source_pool_name())) {
+      if (is_pool_removed(store_, *membership, move.source_pool_name())) {
         tasks[move.move_id()] = {.move = {.destination = pools[index], .id = move.move_id()},
                                  .removed_source_name = move.source_pool_name()};
       } else if (const auto pool = catalog_.find_member_pool(move.source_pool_name())) {
@@ -119,6 +139,7 @@ Status MoveRunner::run_task(MoveTask task) {
   Move& move = task.move;
   Status status = task.removed_source_name ? check_pool_is_removed(*task.removed_source_name)
                                            : check_destination(move);
+  if (status && !task.removed_source_name) status = record_source_pair(store_, move.source);
   if (!status) return status;
   const Result<bool> is_abandoned = is_destination_abandoned(move);
   if (!is_abandoned) return forward_error(is_abandoned);
@@ -151,8 +172,8 @@ Status MoveRunner::check_destination(const Move& move) {
 }
 
 Status MoveRunner::check_pool_is_removed(const std::string& pool_name) {
-  return catalog_.update_membership([&pool_name](const Membership& membership) -> Status {
-    if (is_pool_removed(membership, pool_name)) return {};
+  return catalog_.update_membership([&](const Membership& membership) -> Status {
+    if (is_pool_removed(store_, membership, pool_name)) return {};
     return make_error(ErrorCode::kUnavailable, "pool {} is a member again", pool_name);
   });
 }

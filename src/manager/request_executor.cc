@@ -20,6 +20,16 @@ bool needs_digest_replicas(const Route& route) {
       [&route](const char* prefix) { return route.path.starts_with(prefix); });
 }
 
+// True if the request has had an effect only under legacy_id, on a manager of an earlier release.
+Result<bool> is_legacy_request(Manager& manager, const ApiRequest& request,
+                               const std::string& legacy_id) {
+  Result<bool> has_legacy_effect = manager.changes.resolve_request(legacy_id, request.timeout);
+  if (!has_legacy_effect || !*has_legacy_effect) return has_legacy_effect;
+  const Result<bool> has_effect = manager.changes.resolve_request(request.id, request.timeout);
+  if (!has_effect) return forward_error(has_effect);
+  return !*has_effect;
+}
+
 // A recorded response is valid even in a restored store, and `pool create` must work while no pool
 // answers. So the responses do not wait for the store to catch up.
 class RequestAttempt {
@@ -30,6 +40,7 @@ class RequestAttempt {
   // Returns nullopt if another attempt has interfered, and this must be called again.
   Result<std::optional<ApiResponse>> compute_response() {
     const Result<StoredValue> recorded = manager_.unrecovered_store.read_key(response_key_);
+    if (!recorded && route_.is_for_recovery) return route_.handle(manager_, request_);
     if (!recorded) return forward_error(recorded);
     if (recorded->is_present()) {
       const Json record = Json::parse(recorded->value);
@@ -120,11 +131,16 @@ Result<ApiResponse> execute_request(Manager& manager, const Route& route, ApiReq
     request.id = generate_random_hex(16);
     return route.handle(manager, request);
   }
+  std::shared_ptr<void> legacy_id_registration;
   if (legacy_id != request.id &&
       (route.path.starts_with("/v1/volumes") || route.path.starts_with("/v1/snapshots"))) {
-    const Result<bool> was_applied = manager.changes.resolve_request(legacy_id, request.timeout);
-    if (!was_applied) return forward_error(was_applied);
-    if (*was_applied) request.id = legacy_id;
+    const Result<bool> is_legacy = is_legacy_request(manager, request, legacy_id);
+    if (!is_legacy) return forward_error(is_legacy);
+    if (*is_legacy) {
+      request.id = legacy_id;
+    } else {
+      legacy_id_registration = manager.changes.register_legacy_id(request.id, legacy_id);
+    }
   }
   RequestAttempt attempt(manager, route, request);
   for (size_t count = 0; count < kMaxHandlerCallCount; ++count) {

@@ -158,7 +158,7 @@ std::string_view format_role(Role role) {
 
 // Only hashes are compared, so the time of a comparison reveals nothing about a token.
 Result<ApiPrincipal> authenticate_token(Manager& manager, const std::string& token,
-                                        Role required_role) {
+                                        bool needs_pool) {
   const std::string hash = hash_token(token);
   const std::string& secret = manager.cluster_file.load_config().secret;
   if (token.contains(kHostTokenSeparator)) return authenticate_host(manager, secret, token);
@@ -171,8 +171,6 @@ Result<ApiPrincipal> authenticate_token(Manager& manager, const std::string& tok
   // The first check keeps the pools free of the requests of unknown tokens.
   Result<ApiPrincipal> principal = match_token(manager.store->read_key(key), name, hash);
   if (!principal || principal->role == Role::kAnonymous) return principal;
-  // Monitoring must work while every pool is offline.
-  const bool needs_pool = required_role == Role::kAdministrator;
   return match_token(manager.records.read_current_record(key, kRevocationCheckTimeout, needs_pool),
                      name, hash);
 }

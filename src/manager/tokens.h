@@ -16,8 +16,8 @@ struct ApiPrincipal {
 };
 
 // An unknown token gives an anonymous principal. An error means that the store is unavailable,
-// or that required_role is kAdministrator and no pool can confirm a named token.
+// or that needs_pool is true and no pool can confirm a named token.
 Result<ApiPrincipal> authenticate_token(Manager& manager, const std::string& token,
-                                        Role required_role);
+                                        bool needs_pool);
 
 }  // namespace pairstore

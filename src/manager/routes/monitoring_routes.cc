@@ -118,10 +118,16 @@ std::vector<Route> list_monitoring_routes() {
   return {{"GET", "/v1/status", Role::kReadOnly, report_cluster_state<fetch_status>},
           {"GET", "/v1/host-paths", Role::kReadOnly, report_cluster_state<fetch_host_paths>},
           {"GET", "/v1/events", Role::kReadOnly, list_events, {"pair", "type", "limit"}},
-          {"POST", "/v1/controllers/{name}/takeover", Role::kAdministrator,
-           refuse_options<move_pools<take_over_controller>>},
-          {"POST", "/v1/controllers/{name}/giveback", Role::kAdministrator,
-           refuse_options<move_pools<give_back_to_controller>>}};
+          {.method = "POST",
+           .path = "/v1/controllers/{name}/takeover",
+           .required_role = Role::kAdministrator,
+           .handle = refuse_options<move_pools<take_over_controller>>,
+           .is_for_recovery = true},
+          {.method = "POST",
+           .path = "/v1/controllers/{name}/giveback",
+           .required_role = Role::kAdministrator,
+           .handle = refuse_options<move_pools<give_back_to_controller>>,
+           .is_for_recovery = true}};
 }
 
 }  // namespace pairstore

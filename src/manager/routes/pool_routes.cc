@@ -74,7 +74,11 @@ Result<ApiResponse> create_missing_pool(Manager& manager, const ApiRequest& requ
 }  // namespace
 
 std::vector<Route> list_pool_routes() {
-  return {{"PUT", "/v1/pools/{name}", Role::kAdministrator, create_missing_pool}};
+  return {{.method = "PUT",
+           .path = "/v1/pools/{name}",
+           .required_role = Role::kAdministrator,
+           .handle = create_missing_pool,
+           .is_for_recovery = true}};
 }
 
 }  // namespace pairstore

@@ -1,5 +1,7 @@
 #include "pool/access/overlap_expiry.h"
 
+#include <ctime>
+
 #include "protocol/host_rules.h"
 
 namespace pairstore {
@@ -8,12 +10,16 @@ namespace {
 constexpr Duration kOverlapCheckInterval = std::chrono::seconds(1);
 
 // A record's version is the time at which a manager wrote it. If that is not before the end, a
-// manager's clock has been stepped, and the duration is unknown.
+// manager's clock has been stepped, and the duration is unknown. Versions never decrease, so one
+// can also be in the future after a clock was corrected. The local wall clock limits the start for
+// that case. It can only lengthen the overlap.
 std::optional<Duration> find_overlap_duration(const proto::HostRecord& host) {
   const int64_t end_seconds = host.aliases().end_unix_seconds();
   const auto start_seconds = static_cast<int64_t>(host.version() / std::micro::den);
   if (!has_credential_aliases(host) || end_seconds <= start_seconds) return std::nullopt;
-  return std::chrono::seconds(std::min<int64_t>(end_seconds - start_seconds, INT32_MAX));
+  const int64_t duration_seconds =
+      end_seconds - std::min(start_seconds, int64_t{std::time(nullptr)});
+  return std::chrono::seconds(std::min<int64_t>(duration_seconds, INT32_MAX));
 }
 
 }  // namespace

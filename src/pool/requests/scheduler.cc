@@ -7,7 +7,6 @@ namespace pairstore {
 namespace {
 
 constexpr Duration kSuspensionPollInterval = std::chrono::milliseconds(100);
-
 // A request that accepts deferral waits at most this long for its volume's limit.
 constexpr Duration kMaxUndeferredDelay = std::chrono::milliseconds(20);
 constexpr Duration kYieldReportDuration = std::chrono::minutes(1);
@@ -18,6 +17,15 @@ constexpr uint64_t kJournalWindowTaperSize = 4 * kMiB;
 constexpr uint64_t kMinStoreWindowSize = 4 * kMiB;
 // A read can wait indefinitely for the repair of its data, and must not hold a window that long.
 constexpr Duration kStoreWindowLifetime = std::chrono::seconds(4);
+
+std::unexpected<Error> make_deferral_error(Duration delay) {
+  return make_error(ErrorCode::kDeferred, "{}", delay / std::chrono::microseconds(1));
+}
+
+bool is_deferrable_io(const HostRequest& request) {
+  return (request.flags & kAcceptsDeferralFlag) != 0 &&
+         (request.opcode == HostOpcode::kRead || is_block_change(request.opcode));
+}
 
 }  // namespace
 
@@ -160,8 +168,7 @@ std::optional<Attempt> Scheduler::check_limit(const QueuedRequest& request, Volu
       start_time > context.arrival_time + max_delay) {
     record_probe("volume.deferred");
     const Duration delay = std::max(start_time - now - (max_delay / 2), Duration::zero());
-    dependencies_.replies.send_immediate_reply(
-        context, make_error(ErrorCode::kDeferred, "{}", delay / std::chrono::microseconds(1)));
+    dependencies_.replies.send_immediate_reply(context, make_deferral_error(delay));
     return Attempt{Attempt::kDone};
   }
   if (context.is_from_stock_host) {
@@ -203,7 +210,11 @@ Attempt Scheduler::try_start_request(QueuedRequest& request, VolumeLimit* limit,
 
   // 3. The journal's drain rate, and a move of the volume.
   if (dependencies_.state.get_imports().is_volume_suspended(context.request.volume_id)) {
-    return {Attempt::kSleep, now + kSuspensionPollInterval};
+    if (!is_deferrable_io(context.request)) return {Attempt::kSleep, now + kSuspensionPollInterval};
+    // A wait here would stall the other volumes of the session. See check_limit().
+    dependencies_.replies.send_immediate_reply(context,
+                                               make_deferral_error(kSuspensionPollInterval));
+    return {Attempt::kDone};
   }
   if (cost.uses_journal && !is_urgent) {
     if (const auto attempt = check_journal(request, is_overtaking, is_heavy && cost.is_bulk_write))
