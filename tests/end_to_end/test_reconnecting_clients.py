@@ -1,6 +1,7 @@
 """An NBD client that reconnects to its socket never reaches another volume than it had."""
 
 import contextlib
+import dataclasses
 import os
 import signal
 import subprocess
@@ -152,9 +153,32 @@ def test_client_of_a_shared_volume_resumes_once_the_other_writers_have_left(
                 shared_record = path.read_text()
                 other.stop()
                 wait_until(lambda: path.read_text() != shared_record)
+            gateway.process.kill()
     with start_on_socket("data") as gateway:
         with pytest.raises(nbd.Error) if has_other_writer else contextlib.nullcontext():
             gateway.connect("data").pwrite(b"b" * BLOCK_SIZE, 0)
+
+
+@pytest.mark.parametrize("is_remapped", [True, False])
+def test_drained_client_of_a_shared_volume_resumes_unless_its_host_was_unmapped(
+    cluster, tmp_path, is_remapped
+):
+    cluster.run("volume", "create", "data", "--size", "64M", "--shared")
+    host_file = tmp_path / "db1.toml"
+    cluster.run("host", "create", "db1", "--output", str(host_file))
+    cluster.run("volume", "map", "data", "db1")
+    host = dataclasses.replace(cluster, host_file=host_file)
+    with Gateway(cluster, ["data"]), tempfile.TemporaryDirectory() as directory:
+        socket_path = Path(directory) / "nbd.sock"
+        with Gateway(host, ["data"], socket_path=socket_path) as gateway:
+            handle = gateway.connect("data")
+            handle.pwrite(b"a" * BLOCK_SIZE, 0)
+        if is_remapped:
+            cluster.run("volume", "unmap", "data", "db1")
+            cluster.run("volume", "map", "data", "db1")
+        with Gateway(host, ["data"], socket_path=socket_path) as gateway:
+            with pytest.raises(nbd.Error) if is_remapped else contextlib.nullcontext():
+                gateway.connect("data").pwrite(b"b" * BLOCK_SIZE, 0)
 
 
 def test_client_file_of_version_1_protects_the_default_export(cluster, start_on_socket):

@@ -143,7 +143,13 @@ Task<Result<VolumeDescription>> ClusterClient::claim_volume(
   proto::Command command;
   *command.mutable_access()->mutable_attach_volume() = conditions;
   const TimePoint start_time = runtime_.get_time();
+  const bool is_reopened = writer_clients_.contains(volume.identity.uuid());
   Status status = co_await get_volume_client(volume).execute_command(command);
+  // The earlier client has passed the fences of a move, and then found the volume restored.
+  if (is_reopened && !status && status.error().code == ErrorCode::kDataLoss) {
+    writer_clients_.erase(volume.identity.uuid());
+    status = co_await get_volume_client(volume).execute_command(command);
+  }
   while (!status && status.error().code == ErrorCode::kClaimPending &&
          runtime_.get_time() - start_time < options_.control_timeout.value_or(Duration::max())) {
     co_await sleep_for(runtime_, kClaimRetryInterval);
@@ -154,13 +160,16 @@ Task<Result<VolumeDescription>> ClusterClient::claim_volume(
 }
 
 PoolClient& ClusterClient::get_volume_client(const VolumeDescription& volume) {
-  // A client that starts in a move's destination would escape the fences of the source.
+  // A writer that starts in a move's destination would escape the fences of the source.
   const std::string& uuid = volume.identity.uuid();
-  auto& client = volume_clients_[uuid.empty() ? std::pair(volume.pool.get_pool().name, volume.id)
-                                              : std::pair(uuid, VolumeId{0})];
+  const bool is_tracked_writer = !volume.is_read_only && !uuid.empty();
+  if (is_tracked_writer && writer_clients_.contains(uuid)) return *writer_clients_[uuid];
+  auto& client =
+      volume_clients_[{volume.pool.get_pool().name, volume.id, uuid, volume.identity.content_id()}];
   if (!client)
     client = create_volume_client(runtime_, pools_, volume.pool, volume.id,
                                   {volume.name, volume.identity});
+  if (is_tracked_writer) writer_clients_[uuid] = client.get();
   return *client;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <set>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "host/client/volume_client.h"
@@ -72,8 +73,11 @@ class ClusterClient {
   std::set<std::string> silent_pool_names_;
   std::shared_ptr<PoolClientSet> pools_ =
       std::make_shared<PoolClientSet>(runtime_, cluster_, options_.pool_options);
-  // The key is the UUID and 0, or for a pool of release 0.1.0, its name and the volume ID.
-  std::map<std::pair<std::string, VolumeId>, std::unique_ptr<PoolClient>> volume_clients_;
+  // By the pool name, volume ID, UUID and content ID with which each was created.
+  std::map<std::tuple<std::string, VolumeId, std::string, uint64_t>, std::unique_ptr<PoolClient>>
+      volume_clients_;
+  // By UUID, the client of each volume that was opened for writing.
+  std::map<std::string, PoolClient*> writer_clients_;
 };
 
 }  // namespace pairstore

@@ -13,7 +13,7 @@ namespace pairstore {
 namespace {
 
 constexpr std::string_view kClientFileHeader = "pairstore-clients 3";
-// Each earlier version lacks the last two fields of its successor's lines.
+// A line of version 2 has the first nine fields, and one of version 1 the first seven.
 constexpr std::string_view kSecondClientFileHeader = "pairstore-clients 2";
 constexpr std::string_view kFirstClientFileHeader = "pairstore-clients 1";
 
@@ -30,10 +30,11 @@ bool have_same_process_and_export(const ClientRecord& first, const ClientRecord&
 }
 
 std::string format_client_record(const ClientRecord& client, size_t connection_count) {
-  return fmt::format("{} {} {} {} {} {} {} {:d} {} {:d} {}\n", client.boot_id, client.process_id,
-                     client.start_time, client.volume_name, client.volume_uuid, client.content_id,
-                     client.writers.change_count, client.is_default_export, connection_count,
-                     client.writers.has_other_writer, std::to_underlying(client.usage));
+  return fmt::format("{} {} {} {} {} {} {} {:d} {} {:d} {} {:d}\n", client.boot_id,
+                     client.process_id, client.start_time, client.volume_name, client.volume_uuid,
+                     client.content_id, client.writers.change_count, client.is_default_export,
+                     connection_count, client.writers.has_other_writer,
+                     std::to_underlying(client.usage), client.is_drained);
 }
 
 }  // namespace
@@ -50,8 +51,8 @@ void ClientRegistry::load_records() {
   while (file >> client.boot_id >> client.process_id >> client.start_time >> client.volume_name >>
          client.volume_uuid >> client.content_id >> client.writers.change_count) {
     if (header != kFirstClientFileHeader) file >> client.is_default_export >> connection_count;
-    if (unsigned usage = 0;
-        header == kClientFileHeader && file >> client.writers.has_other_writer >> usage) {
+    if (unsigned usage = 0; header == kClientFileHeader &&
+                            file >> client.writers.has_other_writer >> usage >> client.is_drained) {
       client.usage = static_cast<ClientUsage>(usage);
     }
     if (client.boot_id != boot_id_ || !may_be_running(client)) continue;
@@ -85,7 +86,9 @@ std::vector<ClientRecord> ClientRegistry::list_neighbour_records(const ClientRec
     const std::string socket_path = path.parent_path() / path.stem();
     ClientRegistry neighbour(socket_path, boot_id_);
     neighbour.load_records();
-    const std::vector<ClientRecord> earlier = neighbour.list_earlier_records(client);
+    std::vector<ClientRecord> earlier = neighbour.list_earlier_records(client);
+    // A process that has closed its connection there is free to open another socket.
+    std::erase_if(earlier, [](const auto& record) { return record.usage == ClientUsage::kClosed; });
     if (!earlier.empty() && is_socket_unused(socket_path)) {
       records.insert(records.end(), earlier.begin(), earlier.end());
     }
@@ -145,12 +148,31 @@ Status ClientRegistry::close_idle_connection(uint64_t connection_id) {
   return save_records();
 }
 
-Status ClientRegistry::update_writer_state(const std::string& volume_name,
+Status ClientRegistry::record_closed_reader(uint64_t connection_id, bool was_volume_shared) {
+  bool has_changed = false;
+  for (auto& [id, client] : connections_) {
+    if (id != connection_id || (!was_volume_shared && !client.writers.has_other_writer)) continue;
+    has_changed |= std::exchange(client.usage, ClientUsage::kReading) != ClientUsage::kReading;
+  }
+  return has_changed ? save_records() : Status();
+}
+
+// The record of an only writer stays as it is, so that it resumes even if the file system is full.
+Status ClientRegistry::record_drained_connection(uint64_t connection_id) {
+  bool has_changed = false;
+  for (auto& [id, client] : connections_) {
+    if (id != connection_id || client.usage != ClientUsage::kWriting) continue;
+    client.is_drained = client.writers.has_other_writer;
+    has_changed |= client.is_drained;
+  }
+  return has_changed ? save_records() : Status();
+}
+
+Status ClientRegistry::update_writer_state(absl::FunctionRef<bool(uint64_t)> is_selected,
                                            const WriterState& writers) {
   bool has_changed = false;
   for (auto& [connection_id, client] : connections_) {
-    if (client.volume_name != volume_name || client.writers.change_count > writers.change_count)
-      continue;
+    if (!is_selected(connection_id) || client.writers.change_count > writers.change_count) continue;
     has_changed |= std::exchange(client.writers, writers) != writers;
   }
   return has_changed ? save_records() : Status();

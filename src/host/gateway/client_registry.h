@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/types.h>
 
 #include <map>
@@ -29,6 +30,8 @@ struct ClientRecord {
   uint64_t content_id = 0;
   WriterState writers;
   ClientUsage usage = ClientUsage::kWriting;
+  // The gateway has stopped after the process had read the replies to all submitted writes.
+  bool is_drained = false;
 
   auto operator<=>(const ClientRecord&) const = default;
 };
@@ -55,8 +58,13 @@ class ClientRegistry {
   Status remove_connection(uint64_t connection_id, bool may_reconnect);
   // For a connection that was idle when it closed. The process may still reconnect.
   Status close_idle_connection(uint64_t connection_id);
-  // Gives the open connections of the volume this state, unless theirs is newer.
-  Status update_writer_state(const std::string& volume_name, const WriterState& writers);
+  // These two precede remove_connection() for a connection that cannot repeat a write. The first
+  // is for one that its client has closed, and the second for one that the gateway has.
+  Status record_closed_reader(uint64_t connection_id, bool was_volume_shared);
+  Status record_drained_connection(uint64_t connection_id);
+  // Gives the selected open connections this state, unless theirs is newer.
+  Status update_writer_state(absl::FunctionRef<bool(uint64_t connection_id)> is_selected,
+                             const WriterState& writers);
   [[nodiscard]] Status save_records() const;
 
  private:

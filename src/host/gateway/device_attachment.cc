@@ -97,7 +97,8 @@ Status DeviceAttachment::admit_device(const WriterState& writers, bool is_read_o
 }
 
 void DeviceAttachment::update_writer_state(const WriterState& writers) {
-  if (const Status status = registry_->update_writer_state(volume_name_, writers); !status) {
+  const auto is_selected = [](uint64_t /*connection_id*/) { return true; };
+  if (const Status status = registry_->update_writer_state(is_selected, writers); !status) {
     logger_.log_warning("{}", status.error().message);
   }
 }

@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <future>
 
 #include "base/logger.h"
@@ -19,14 +20,18 @@ constexpr Duration kSizeQueryInterval = std::chrono::seconds(1);
 
 // A volume never shrinks. After a failed query, the device's own requests report the cause.
 Task<> track_volume_size(Clock& clock, const NbdExport& volume, const WriterIdentity& gateway,
-                         DeviceAttachment& attachment) {
+                         nbd::ConnectionServer& server, DeviceAttachment& attachment) {
   while (true) {
     co_await sleep_for(clock, kSizeQueryInterval);
     const auto query = query_export(volume);
     const auto info = co_await query;
     if (!info) continue;
     attachment.record_volume_size(info->size_bytes());
-    if (is_only_writer(gateway, info->access())) {
+    if (!is_only_writer(gateway, info->access())) continue;
+    const auto confirmation = server.confirm_write_replies(/*export_index=*/0);
+    const nbd::WriteConfirmations connections = co_await confirmation;
+    if (!connections.empty() &&
+        std::ranges::all_of(connections, &nbd::WriteConfirmations::value_type::second)) {
       attachment.update_writer_state({.change_count = info->writer_change_count()});
     }
   }
@@ -53,16 +58,18 @@ Status serve_volumes(std::span<const VolumeDescription> volumes, const std::stri
   for (const VolumeDescription& volume : volumes) {
     exports.push_back(make_export(handshake_client, volume));
   }
-  Task<> size_task;
-  if (attachment != nullptr) {
-    exports.front().current_size_bytes = &attachment->get_volume_size();
-    size_task = track_volume_size(**runtime, exports.front(), identity->writer, *attachment);
-  }
+  if (attachment != nullptr) exports.front().current_size_bytes = &attachment->get_volume_size();
+  nbd::ConnectionServer& worker_group = **workers;
   const auto server = start_nbd_server(
       **runtime, {.host = socket_path}, exports, limits,
       create_reconnect_guard(**runtime, std::move(*workers), exports, identity->writer, socket_path,
                              (*runtime)->get_boot_id()));
   if (!server) return forward_error(server);
+  Task<> size_task;
+  if (attachment != nullptr) {
+    size_task =
+        track_volume_size(**runtime, exports.front(), identity->writer, worker_group, *attachment);
+  }
   const auto metrics_server =
       metrics_address ? start_metrics_server(*metrics_address, metric_sources) : nullptr;
   if (!metrics_server) return forward_error(metrics_server);

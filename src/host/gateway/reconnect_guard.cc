@@ -4,6 +4,7 @@
 #include "host/gateway/client_registry.h"
 #include "host/gateway/process_info.h"
 #include "protocol/volume_identity.h"
+#include "protocol/writer_change_count.h"
 #include "runtime/condition.h"
 #include "runtime/linux/detached_stream.h"
 
@@ -23,8 +24,13 @@ std::string_view describe_volume_change(const ClientRecord& earlier, const Clien
       !may_other_writer_have_written(earlier.writers, current.writers)) {
     return "";
   }
-  return earlier.writers.change_count == current.writers.change_count ? "shared with another writer"
-                                                                      : "claimed by another writer";
+  const uint64_t earlier_count = earlier.writers.change_count;
+  const uint64_t current_count = current.writers.change_count;
+  const bool is_only_shared = !may_write_access_have_changed(earlier_count, current_count);
+  // No write that it may still send has been applied, so none can undo a later one.
+  if (earlier.is_drained && is_only_shared) return "";
+  if (!is_only_shared && earlier_count != current_count) return "claimed by another writer";
+  return earlier.usage == ClientUsage::kReading ? "" : "shared with another writer";
 }
 
 class ReconnectGuard final : public nbd::ConnectionServer {
@@ -44,7 +50,9 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     registry_.load_records();
     log_failure(registry_.save_records());
     server_->open_sessions();
-    for (const NbdExport& volume : volumes_) tracking_tasks_.push_back(track_writers(volume));
+    for (size_t index = 0; index < volumes_.size(); ++index) {
+      tracking_tasks_.push_back(track_writers(index));
+    }
   }
 
   // The record precedes the reply, from which on the client takes the export for this volume.
@@ -78,10 +86,16 @@ class ReconnectGuard final : public nbd::ConnectionServer {
 
   Task<Status> serve_connection(std::unique_ptr<Stream> stream,
                                 nbd::NegotiatedExport negotiated) override {
+    negotiated.may_repeat_write = std::make_shared<std::atomic<bool>>(true);
     const auto transmission = server_->serve_connection(std::move(stream), negotiated);
     const Status status = co_await transmission;
     if (negotiated.connection_id != 0) {
       const bool was_idle = !status && status.error().code == ErrorCode::kUnavailable;
+      if (!status && !was_idle && !*negotiated.may_repeat_write) {
+        log_failure(is_stopping_ ? registry_.record_drained_connection(negotiated.connection_id)
+                                 : registry_.record_closed_reader(negotiated.connection_id,
+                                                                  negotiated.access.is_shared()));
+      }
       log_failure(was_idle ? registry_.close_idle_connection(negotiated.connection_id)
                            : registry_.remove_connection(negotiated.connection_id,
                                                          /*may_reconnect=*/!status));
@@ -89,21 +103,33 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     co_return status;
   }
 
+  Task<nbd::WriteConfirmations> confirm_write_replies(size_t export_index) override {
+    return server_->confirm_write_replies(export_index);
+  }
+
   Task<> shut_down(Duration timeout, bool keeps_claims) override {
+    is_stopping_ = true;
     return server_->shut_down(timeout, keeps_claims);
   }
 
  private:
-  // Writers that have come and gone while a client was connected must not count against it.
-  Task<> track_writers(const NbdExport& volume) {
+  // Writers that have come and gone while a client was connected must not count against it,
+  // unless it may still resend a write that preceded theirs.
+  Task<> track_writers(size_t export_index) {
+    const NbdExport& volume = volumes_[export_index];
     while (true) {
       co_await sleep_for(clock_, kWriterQueryInterval);
       if (!registry_.has_writing_connection(volume.name)) continue;
       const auto query = query_export(volume);
       const auto info = co_await query;
-      if (!info || !is_only_writer(gateway_, info->access())) continue;
-      log_failure(registry_.update_writer_state(volume.name,
-                                                {.change_count = info->writer_change_count()}));
+      if (!info || !is_attached_writer(gateway_, info->access())) continue;
+      const auto confirmation = confirm_write_replies(export_index);
+      const nbd::WriteConfirmations connections = co_await confirmation;
+      const auto is_confirmed = [&connections](uint64_t connection_id) {
+        return connections.contains(connection_id) && connections.at(connection_id);
+      };
+      log_failure(registry_.update_writer_state(
+          is_confirmed, make_writer_state(gateway_, info->access(), info->writer_change_count())));
     }
   }
 
@@ -165,6 +191,7 @@ class ReconnectGuard final : public nbd::ConnectionServer {
   WriterIdentity gateway_;
   uint64_t boot_id_;
   ClientRegistry registry_;
+  bool is_stopping_ = false;
   Logger logger_{"nbd"};
   std::vector<Task<>> tracking_tasks_;
 };

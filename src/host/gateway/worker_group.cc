@@ -51,6 +51,11 @@ class Worker final : public nbd::ConnectionServer {
         });
   }
 
+  Task<nbd::WriteConfirmations> confirm_write_replies(size_t export_index) override {
+    return task_runner_.run_task<nbd::WriteConfirmations>(
+        [this, export_index] { return server_.confirm_write_replies(export_index); });
+  }
+
   Task<> shut_down(Duration timeout, bool keeps_claims) override {
     const auto task = task_runner_.run_task<Status>(
         [this, timeout, keeps_claims] { return drain_connections(timeout, keeps_claims); });
@@ -100,6 +105,7 @@ class Worker final : public nbd::ConnectionServer {
   }
 
   Task<Status> serve_detached_stream(DetachedStream detached, nbd::NegotiatedExport negotiated) {
+    negotiated.socket_descriptor = detached.socket.get();
     auto stream = runtime_->adopt_stream(std::move(detached));
     if (!stream) co_return forward_error(stream);
     const auto transmission = server_.serve_connection(std::move(*stream), negotiated);
@@ -135,6 +141,11 @@ class WorkerGroup final : public nbd::ConnectionServer {
     Worker& worker = *workers_[negotiated.export_index % workers_.size()];
     negotiated.export_index /= workers_.size();
     return worker.serve_connection(std::move(stream), negotiated);
+  }
+
+  Task<nbd::WriteConfirmations> confirm_write_replies(size_t export_index) override {
+    return workers_[export_index % workers_.size()]->confirm_write_replies(export_index /
+                                                                           workers_.size());
   }
 
   Task<> shut_down(Duration timeout, bool keeps_claims) override {

@@ -33,12 +33,16 @@ WriterState make_writer_state(const WriterIdentity& gateway, const proto::Volume
   return {.change_count = change_count, .has_other_writer = has_other_writer(gateway, access)};
 }
 
+bool is_attached_writer(const WriterIdentity& gateway, const proto::VolumeAccess& access) {
+  return std::ranges::any_of(access.writers(), [&gateway](const auto& writer) {
+    WriterIdentity identity = get_stored_identity(writer, writer.name());
+    identity.host_name = gateway.host_name;
+    return identity == gateway;
+  });
+}
+
 bool is_only_writer(const WriterIdentity& gateway, const proto::VolumeAccess& access) {
-  const WriterIdentity own = add_host_name(gateway, access);
-  return !has_other_writer(gateway, access) &&
-         std::ranges::any_of(access.writers(), [&own](const auto& writer) {
-           return get_stored_identity(writer, writer.name()) == own;
-         });
+  return !has_other_writer(gateway, access) && is_attached_writer(gateway, access);
 }
 
 }  // namespace pairstore

@@ -18,8 +18,10 @@ struct WriterState {
 WriterState make_writer_state(const WriterIdentity& gateway, const proto::VolumeAccess& access,
                               uint64_t change_count);
 
-// True if gateway is attached for writing, and no other boot is. The clients that are connected
-// to it have then missed nothing, so their records may take the present state.
+// True if gateway is attached for writing. The record of a client that is connected to it may then
+// take the present state, once the client has read the replies to its earlier writes.
+bool is_attached_writer(const WriterIdentity& gateway, const proto::VolumeAccess& access);
+// The same, and no other boot is attached.
 bool is_only_writer(const WriterIdentity& gateway, const proto::VolumeAccess& access);
 
 inline bool may_other_writer_have_written(const WriterState& earlier, const WriterState& current) {

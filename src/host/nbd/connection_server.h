@@ -1,8 +1,13 @@
 #pragma once
 
+#include <map>
+
 #include "host/nbd/negotiation.h"
 
 namespace pairstore::nbd {
+
+// By connection ID, whether the client has read the replies to its earlier writes.
+using WriteConfirmations = std::map<uint64_t, bool>;
 
 // Serves connections after their handshake.
 class ConnectionServer {
@@ -19,6 +24,9 @@ class ConnectionServer {
   // stream is paused. Ends as Transmission::serve_requests() does.
   virtual Task<Status> serve_connection(std::unique_ptr<Stream> stream,
                                         NegotiatedExport negotiated) = 0;
+  // Waits up to a second until the export's clients have read the replies to all writes that were
+  // submitted before the call.
+  virtual Task<WriteConfirmations> confirm_write_replies(size_t export_index) = 0;
   // Stops reading, and waits up to timeout until admitted requests are answered.
   // Then releases the writer claims, unless keeps_claims.
   virtual Task<> shut_down(Duration timeout, bool keeps_claims) = 0;

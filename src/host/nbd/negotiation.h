@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <span>
 
 #include "host/nbd/nbd_export.h"
@@ -22,6 +23,10 @@ struct NegotiatedExport {
   Status write_permission;
   Status read_permission;
   uint64_t connection_id = 0;  // Set by ConnectionServer::admit_client() for its own use.
+  int socket_descriptor = -1;  // Of the stream, if it is a Unix socket of the kernel.
+  // If not null, the transmission clears it at its end if the client has read the reply to every
+  // write that was submitted to the pool.
+  std::shared_ptr<std::atomic<bool>> may_repeat_write;
 };
 
 // Called before the reply that completes a handshake. An error refuses the export.

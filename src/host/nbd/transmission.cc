@@ -1,5 +1,8 @@
 #include "host/nbd/transmission.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include <algorithm>
 
 #include "host/nbd/block_status.h"
@@ -10,6 +13,9 @@ namespace {
 
 // Charged for each request besides its buffer, which bounds the number of requests without data.
 constexpr uint64_t kRequestOverhead = 512;
+constexpr uint64_t kMinReplySize = 16;
+// How long a stopping gateway lets a client read its last replies.
+constexpr Duration kFinalReplyTimeout = std::chrono::milliseconds(500);
 
 size_t get_buffer_size(const RequestHeader& header) {
   const Command command = header.command.get();
@@ -23,7 +29,8 @@ uint64_t Transmission::Request::get_memory_size() const { return buffer_size + k
 
 Transmission::Transmission(Clock& clock, std::unique_ptr<Stream> stream, const NbdExport& volume,
                            NegotiatedExport negotiated, Admission& admission)
-    : stream_(std::move(stream)),
+    : clock_(clock),
+      stream_(std::move(stream)),
       volume_(volume),
       negotiated_(std::move(negotiated)),
       admission_(admission),
@@ -37,9 +44,32 @@ Task<Status> Transmission::serve_requests() {
   while (state_ != State::kStopped || request_bytes_ > 0) co_await stop_condition_.wait();
   admission_.unblock_export(negotiated_.export_index);
   while (memory_bytes_ > 0) co_await stop_condition_.wait();
+  if (negotiated_.may_repeat_write) {
+    if (!has_disconnect_request_) co_await wait_for_write_replies();
+    *negotiated_.may_repeat_write = write_replies_.has_unconfirmed_write();
+  }
   if (stream_) admission_.remove_client(negotiated_.export_index);
   stream_.reset();
   co_return status_;
+}
+
+Task<> Transmission::wait_for_write_replies() {
+  set_write_barrier();
+  const TimePoint deadline = clock_.get_time() + kFinalReplyTimeout;
+  while (stream_ && !confirm_write_barrier() && clock_.get_time() < deadline) {
+    co_await sleep_for(clock_, kReplyPollInterval);
+  }
+}
+
+// A reply in the socket's buffer is not enough: a client that fails to send discards its input.
+bool Transmission::confirm_write_barrier() {
+  if (!stream_) return false;
+  const size_t queued_bytes = stream_->get_queued_bytes();
+  int socket_bytes = 0;  // Includes the kernel's overhead, and drops to 0 when the peer closes.
+  const bool is_known = ioctl(negotiated_.socket_descriptor, SIOCOUTQ, &socket_bytes) == 0 &&
+                        !stream_->is_closed_by_peer();
+  return write_replies_.confirm_barrier(is_known ? queued_bytes + static_cast<size_t>(socket_bytes)
+                                                 : UINT64_MAX);
 }
 
 void Transmission::handle_other_connection() {
@@ -99,6 +129,10 @@ void Transmission::handle_close(const Error& /*error*/) {
     status_ = make_error(ErrorCode::kCancelled, "the client left requests unanswered");
   } else if (is_abandoned) {
     status_ = make_error(ErrorCode::kUnavailable, "the client closed without NBD_CMD_DISC");
+  }
+  // A write that was not submitted is unanswered too.
+  if (next_request_ && next_request_->header.command.get() != Command::kRead) {
+    write_replies_.add_write();
   }
   stream_.reset();
   stop_reading();
@@ -190,6 +224,9 @@ void Transmission::submit_request(std::unique_ptr<Request> request) {
     submit_block_status(std::move(request));
     return;
   }
+  if (command != Command::kRead && request->write_number == 0) {
+    request->write_number = write_replies_.add_write();
+  }
   if (command != Command::kRead && !is_attached_) {
     held_writes_.push_back(std::move(request));
     if (held_writes_.size() == 1) attachment_task_ = attach_before_writes();
@@ -241,6 +278,7 @@ void Transmission::finish_request(const Request& request, const Status& status,
     send_reply(*stream_, request.header, negotiated_,
                status ? Result<ByteSpan>(reply_data) : forward_error(status));
   }
+  write_replies_.add_reply(request.write_number, kMinReplySize + (status ? reply_data.size() : 0));
   request_bytes_ -= request.get_memory_size();
   update_memory_use();
 }

@@ -5,8 +5,12 @@
 #include "host/nbd/admission.h"
 #include "host/nbd/nbd_protocol.h"
 #include "host/nbd/negotiation.h"
+#include "host/nbd/write_reply_tracker.h"
 
 namespace pairstore::nbd {
+
+// The kernel does not report when a peer reads its socket.
+inline constexpr Duration kReplyPollInterval = std::chrono::milliseconds(20);
 
 // The transmission phase of one connection: passes its requests to the pool client.
 class Transmission final : private StreamHandler {
@@ -27,11 +31,16 @@ class Transmission final : private StreamHandler {
   // Must be called when another gateway may have written the volume. If the client has
   // disconnected, it may have repeated its writes there, so the unfinished ones are cancelled.
   void handle_write_resumption();
+  // See WriteReplyTracker.
+  void set_write_barrier() { write_replies_.set_barrier(); }
+  bool confirm_write_barrier();
+  [[nodiscard]] uint64_t get_connection_id() const { return negotiated_.connection_id; }
   [[nodiscard]] size_t get_export_index() const { return negotiated_.export_index; }
 
  private:
   void stop_reading();
   void cancel_writes();
+  Task<> wait_for_write_replies();
 
   enum class State : uint8_t {
     kReadingHeader,
@@ -45,6 +54,7 @@ class Transmission final : private StreamHandler {
     Status validation;
     size_t buffer_size = 0;               // 0 if the request is invalid: its payload is discarded.
     std::unique_ptr<std::byte[]> buffer;  // NOLINT(modernize-avoid-c-arrays): not initialized.
+    uint64_t write_number = 0;            // From write_replies_, once a write has been submitted.
 
     [[nodiscard]] uint64_t get_memory_size() const;
   };
@@ -66,6 +76,7 @@ class Transmission final : private StreamHandler {
   void finish_request(const Request& request, const Status& status, ByteSpan reply_data = {});
   void update_memory_use();
 
+  Clock& clock_;
   std::unique_ptr<Stream> stream_;  // Null once the client has disconnected.
   const NbdExport& volume_;
   NegotiatedExport negotiated_;
@@ -83,6 +94,7 @@ class Transmission final : private StreamHandler {
   bool is_attached_ = false;
   std::vector<std::unique_ptr<Request>> held_writes_;  // They wait for attachment_task_.
   Task<> attachment_task_;
+  WriteReplyTracker write_replies_;
 };
 
 }  // namespace pairstore::nbd

@@ -5,6 +5,11 @@
 #include "base/logger.h"
 
 namespace pairstore::nbd {
+namespace {
+
+constexpr Duration kConfirmationTimeout = std::chrono::seconds(1);
+
+}  // namespace
 
 void TransmissionServer::open_sessions() {
   for (const NbdExport& volume : exports_) {
@@ -38,6 +43,25 @@ Task<Status> TransmissionServer::serve_connection(std::unique_ptr<Stream> stream
     disconnect_condition_.notify_all();
   };
   co_return co_await transmission.serve_requests();
+}
+
+Task<WriteConfirmations> TransmissionServer::confirm_write_replies(size_t export_index) {
+  for (Transmission* transmission : transmissions_) {
+    if (transmission->get_export_index() == export_index) transmission->set_write_barrier();
+  }
+  const TimePoint deadline = clock_.get_time() + kConfirmationTimeout;
+  while (true) {
+    WriteConfirmations confirmations;
+    bool is_complete = true;
+    for (Transmission* transmission : transmissions_) {
+      if (transmission->get_export_index() != export_index) continue;
+      const bool is_confirmed = transmission->confirm_write_barrier();
+      confirmations[transmission->get_connection_id()] = is_confirmed;
+      is_complete = is_complete && is_confirmed;
+    }
+    if (is_complete || clock_.get_time() >= deadline) co_return confirmations;
+    co_await sleep_for(clock_, kReplyPollInterval);
+  }
 }
 
 Task<> TransmissionServer::shut_down(Duration timeout, bool keeps_claims) {

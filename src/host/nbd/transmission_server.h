@@ -19,6 +19,7 @@ class TransmissionServer final : public ConnectionServer {
   void open_sessions() override;
   Task<Status> serve_connection(std::unique_ptr<Stream> stream,
                                 NegotiatedExport negotiated) override;
+  Task<WriteConfirmations> confirm_write_replies(size_t export_index) override;
   Task<> shut_down(Duration timeout, bool keeps_claims) override;
 
  private:

@@ -790,6 +790,7 @@ Status AccessControl::map_volume(const Volume& volume,
   if (command.is_read_only()) unmap_volume(volume.id(), host_name);
   if (!options.is_read_only && !has_writable_mapping(*host, volume.id())) {
     claims_.apply_forgotten_nqn_fences(volume.id(), *host);
+    claims_.count_writable_mapping(volume.id());
   }
   add_mapping(volume.id(), host_name, options);
   assign_luns(host_name);

@@ -1,6 +1,7 @@
 #include "pool/access/volume_claim.h"
 
 #include "base/test_hooks.h"
+#include "protocol/writer_change_count.h"
 #include "protocol/writer_name.h"
 
 namespace pairstore {
@@ -260,7 +261,7 @@ void VolumeClaim::count_shared_writer(const WriterIdentity& identity) {
   };
   if (writers.empty() ? is_change_of_writer(last_writer, identity)
                       : std::ranges::all_of(writers, is_other_boot)) {
-    ++writer_change_count;
+    writer_change_count += kSharedWriterIncrement;
   }
   last_writer = identity.get_boot_scope();
 }

@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "protocol/host_rules.h"
+#include "protocol/writer_change_count.h"
 #include "protocol/writer_name.h"
 
 namespace pairstore {
@@ -306,6 +307,12 @@ void WriterClaims::remove_writer(VolumeId volume_id, const WriterIdentity& ident
         (claim.writers.empty() ? writer.key() : claim.writers.begin()->first).get_boot_scope();
   }
   if (claim.writers.empty()) claim.is_held = false;
+}
+
+void WriterClaims::count_writable_mapping(VolumeId volume_id) {
+  if (has_strict_fences_ && has_counted_shared_writer(get_claim(volume_id).writer_change_count)) {
+    ++get_mutable_claim(volume_id).writer_change_count;
+  }
 }
 
 Status WriterClaims::lift_fences(const Volume& volume, std::string_view name) {

@@ -37,6 +37,8 @@ class WriterClaims {
   void load_volume(VolumeId volume_id, const proto::VolumeAccess& access);
   void save_volume(VolumeId volume_id, bool includes_client_ids, proto::VolumeAccess& access) const;
   void remove_volume(VolumeId volume_id);
+  // For a new writable mapping, whose host may have been unmapped while its gateway was stopped.
+  void count_writable_mapping(VolumeId volume_id);
   void remove_all_volumes();
   // Gives the sessions that the previous rules took for one writer their own identities.
   void identify_writers(absl::FunctionRef<WriterIdentity(ClientId)> get_identity);

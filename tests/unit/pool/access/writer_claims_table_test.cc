@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "pool/access/writer_claims.h"
+#include "protocol/writer_change_count.h"
 #include "protocol/writer_name.h"
 
 namespace pairstore {
@@ -260,10 +261,18 @@ TEST_F(StrictFencesTest, SharedVolumeCountsEveryOtherWriterButNoRestart) {
   EXPECT_EQ(run_gateway("one"), first_count);
   const WriterSession remaining = open_writer("one:/b.sock");
   EXPECT_TRUE(attach_and_write(remaining));
-  EXPECT_EQ(run_gateway("two"), first_count + 1);
+  EXPECT_EQ(run_gateway("two"), first_count + kSharedWriterIncrement);
   claims_.set_shared(volume_.id(), false);
   claims_.remove_session(remaining.client_id, /*keeps_claims=*/false);
-  EXPECT_EQ(run_gateway("one"), first_count + 1);
+  EXPECT_EQ(run_gateway("one"), first_count + kSharedWriterIncrement);
+}
+
+TEST_F(StrictFencesTest, WritableMappingIsCountedApartFromSharedWriters) {
+  claims_.set_shared(volume_.id(), true);
+  const uint64_t first_count = run_gateway("one");
+  EXPECT_FALSE(may_write_access_have_changed(first_count, run_gateway("two")));
+  claims_.count_writable_mapping(volume_.id());
+  EXPECT_TRUE(may_write_access_have_changed(first_count, run_gateway("one")));
 }
 
 TEST_F(StrictFencesTest, EveryReplacedBootStaysFenced) {
