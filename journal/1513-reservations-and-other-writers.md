@@ -8,6 +8,6 @@ A model that had not written the code found the first two, and showed the third,
 | A preempted host's reset aborted the holder's commands. | Write access for resets ignored persistent reservations. | It includes them. | `ResetOfAnExcludedHostDoesNotAffectTheHolder` |
 | A RESERVE(6) ended silently at a handover, and did not exclude NVMe hosts. | Only the owner's SCSI port knows of it. | The holder gets a reset, and the router checks NVMe requests. | `HolderOfAReserve6GetsAResetAtAHandover`, `reserve6_does_not_exclude_other_writers.py` |
 
-**Cost.** On an unshared volume, a host with a new boot must write before it can register.
+**Cost.** None. A new boot [may still register](1724-a-new-boot-could-not-register.md).
 
 **Left.** RESERVE(6) excludes no gateway or library client. A refusal of their writes must be journaled, and the pool does not know of the reservation.

@@ -195,7 +195,8 @@ Task<Result<std::string>> AdminService::execute_request(const proto::AdminReques
         co_return make_error(ErrorCode::kFailedPrecondition, "the controller still serves {}",
                              options_.pool.get_pool().name);
       }
-      status = co_await options_.request_restart();
+      status =
+          co_await options_.request_restart(!coordinator_.get_record().wrapped_pool_key().empty());
       break;
     case proto::AdminRequest::OPERATION_NOT_SET:
       status = make_error(ErrorCode::kInvalidArgument, "this release does not know the request");

@@ -44,7 +44,9 @@ struct PoolNodeOptions {
   std::function<int64_t()> get_certificate_expiry_time = [] { return 0; };
   std::shared_ptr<EventLog> events = std::make_shared<EventLog>(Duration::zero);
   // Makes the whole process restart shortly after it has succeeded.
-  std::function<Task<Status>()> request_restart = []() -> Task<Status> { co_return Status(); };
+  std::function<Task<Status>(bool is_pool_encrypted)> request_restart = [](bool) -> Task<Status> {
+    co_return Status();
+  };
   // Shared by the pools of one controller.
   std::shared_ptr<TargetDirectory> targets = std::make_shared<TargetDirectory>();
 };

@@ -101,6 +101,7 @@ std::optional<TakeoverRequest> Coordinator::decide_operator_takeover() {
   Status status = node_.check_pool_created(get_record());
   if (status) status = check_takeover_allowed(node_, get_record(), takeover->request);
   if (status && !takeover->request.may_omit_absent_nodes) status = standby_.get_partner_wait();
+  if (status && takeover->request.may_omit_absent_nodes) standby_.stop_waiting_for_absent_nodes();
   if (status) return takeover->request;
   takeover->result = forward_error(status);
   condition_.notify_all();

@@ -174,7 +174,6 @@ Task<Result<TakeoverResult>> Coordinator::take_over(const proto::AdminRequest::T
       .from_disk_log = options.from_disk_log(),
       .accept_data_loss = options.accept_data_loss(),
       .may_omit_absent_nodes = options.from_disk_log() || options.accept_data_loss()};
-  if (takeover->request.may_omit_absent_nodes) standby_.stop_waiting_for_absent_nodes();
   operator_takeover_ = takeover;
   notify_change();
   co_await condition_.wait_until(

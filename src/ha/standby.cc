@@ -235,21 +235,25 @@ void Standby::resume(const std::optional<proto::MailboxRecord>& record, const Er
 std::string Standby::describe_obstacle() const {
   if (const Status& status = get_takeover_status(); !status) return status.error().message;
   const bool needs_logged_records = !has_current_journal_id(node_, record_) && record_.epoch() != 0;
-  size_t log_disk_count = 0;
+  std::bitset<kShelfCount> usable_shelves;
   for (size_t index = 0; index < kShelfCount; ++index) {
     const std::optional<proto::ShelfState>& state = reader_.get_shelf_state(index);
     if (!state || state->disks_size() <= kLogDiskIndex) continue;
     const proto::DiskInfo& disk = state->disks(kLogDiskIndex);
     if (disk.failure().empty() &&
         (!needs_logged_records || is_log_disk_valid(record_, index, disk.disk_id()))) {
-      ++log_disk_count;
+      usable_shelves.set(index);
     }
   }
-  if (log_disk_count >= kShelfMajority) return "";
+  const std::bitset<kShelfCount> excluded_shelves(record_.excluded_log_shelf_mask());
+  const size_t required_count =
+      needs_logged_records ? std::max(kShelfMajority, (usable_shelves | ~excluded_shelves).count())
+                           : kShelfMajority;
+  if (usable_shelves.count() >= required_count) return "";
   return fmt::format(
       "{} reaches {} usable log disks, but needs {}; start the shelves, and replace "
       "their failed log disks",
-      node_.get_name(), log_disk_count, kShelfMajority);
+      node_.get_name(), usable_shelves.count(), required_count);
 }
 
 std::optional<std::string_view> Standby::find_partner_failure() const {

@@ -64,15 +64,14 @@ Status check_controller_startup(const ClusterConfig& cluster, size_t pair_index,
 }
 
 Task<Status> ProcessRestart::request_restart(Clock& clock, const ClusterConfig& cluster,
-                                             const std::string& master_key) {
+                                             std::string master_key) {
   Result<ProcessCommand> command = make_command();
   if (!command) co_return forward_error(command);
   const Task<Status> check = run_startup_check(clock, std::move(*command));
   if (Status status = co_await check; !status) co_return status;
   // A later release's cluster file can have keys that this one refuses.
   const ClusterConfig next_cluster = load_cluster_config(cluster.path).value_or(cluster);
-  if (cluster.settings.encryption.enabled &&
-      load_master_key(next_cluster).value_or("") != master_key) {
+  if (!master_key.empty() && load_master_key(next_cluster).value_or("") != master_key) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "{} differs from the key that the controller runs with; restore it",
                          next_cluster.key_file);

@@ -151,7 +151,11 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
          .get_unix_time = get_unix_time,
          .get_certificate_expiry_time = [&certificate] { return certificate.get_expiry_time(); },
          .events = loops[index].events,
-         .request_restart = [&] { return restart.request_restart(runtime, cluster, *master_key); },
+         .request_restart =
+             [&](bool is_pool_encrypted) {
+               return restart.request_restart(runtime, cluster,
+                                              is_pool_encrypted ? *master_key : "");
+             },
          .targets = targets});
   });
   if (!started) return started;

@@ -13,6 +13,14 @@ constexpr Duration kPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kRequestPollInterval = std::chrono::milliseconds(100);
 constexpr Duration kStartupTimeout = std::chrono::seconds(10);
 
+// Returns the path at which an upgrade puts the new program. It can rename the running file, so
+// call this early, or change a symbolic link, which only the first argument names.
+std::string find_program_path(pid_t process_id) {
+  const ProcessCommand command = read_process_command(process_id).value_or(ProcessCommand());
+  const bool is_absolute = !command.arguments.empty() && command.arguments[0].starts_with('/');
+  return is_absolute ? command.arguments[0] : command.executable;
+}
+
 }  // namespace
 
 ProcessMonitor::ProcessMonitor(std::string node_directory, bool is_supervised, Logger logger,
@@ -53,9 +61,7 @@ void ProcessMonitor::monitor_directory(const std::stop_token& stop_token) {
 void ProcessMonitor::monitor_incarnation(const std::shared_ptr<StatusPage>& page,
                                          const std::stop_token& stop_token) {
   publish_state(page, /*is_alive=*/true);
-  // An upgrade can rename the running file, and puts the new program at this path.
-  const std::string program_path =
-      read_process_command(page->get_process_id()).value_or(ProcessCommand()).executable;
+  const std::string program_path = find_program_path(page->get_process_id());
   while (!page->wait_for_exit(kRequestPollInterval)) {
     if (stop_token.stop_requested()) return;
     if (incarnation_to_reset_.exchange(0) != page->get_incarnation()) continue;

@@ -377,7 +377,10 @@ void Session::start_request(const HostRequest& request, RequestPayload payload,
   }
   auto command = parse_message<proto::PersistentReservationCommand>(payload.get_bytes()).value();
   command.set_credential_id(host_.principal.credential_id);
-  command.set_peer_address(host_.peer_address);
+  // An owner of an earlier release refuses a field that it does not know.
+  if (connection_.get_portal().port.has_feature_level(kFourthFeatureLevel)) {
+    command.set_peer_address(host_.peer_address);
+  }
   relay_request(request.opcode, view_as_bytes(command.SerializeAsString()), std::move(on_reply));
 }
 

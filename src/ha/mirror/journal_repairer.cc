@@ -1,5 +1,6 @@
 #include "ha/mirror/journal_repairer.h"
 
+#include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "ha/mirror/journal_read_service.h"
 
@@ -145,7 +146,9 @@ void JournalRepairer::restore_ranges(Attempt& attempt, uint64_t copy_offset, Byt
   size_t restored_count = 0;
   for (const ChecksummedRange& range : std::exchange(attempt.ranges, {})) {
     const Bytes bytes = copy_bytes(copy.subspan(range.offset - copy_offset, range.size));
-    if (!range.is_content_correct(bytes) || !has_record_of_range(copy_offset, copy, range)) {
+    const bool is_crc_match = compute_crc32c(bytes, range.prefix_crc) == range.crc;
+    if (!range.is_content_correct(bytes) ||
+        (is_crc_match && !has_record_of_range(copy_offset, copy, range))) {
       attempt.ranges.push_back(range);
       continue;
     }

@@ -166,9 +166,8 @@ class PoolMover {
       request.mutable_hand_over()->set_ignores_host_paths(options_.ignore_host_paths);
     } else {
       proto::AdminRequest::TakeOver& take_over = *request.mutable_take_over();
-      // The destination's own pools lose nothing, but stop waiting for absent nodes too.
-      take_over.set_from_disk_log(options_.from_disk_log ||
-                                  (is_recovery() && is_owned_by_destination(view)));
+      // --from-disk-log also ends the waits of the destination's own pools.
+      take_over.set_from_disk_log(options_.from_disk_log);
       take_over.set_accept_data_loss(options_.accept_data_loss && !is_owned_by_destination(view));
     }
     const size_t recipient_index = view.get_server_index().value_or(destination_index_);

@@ -273,6 +273,8 @@ Status AccessControl::check_reserver(const Volume& volume, const WriterSession& 
   const VolumeClaim& claim = claims_.get_claim(volume.id());
   Status status = claim.check_fences(volume, writer, /*lifts_fence=*/false);
   if (!status || claim.find_other_holder(claims_.get_rules(), writer) == nullptr) return status;
+  // A new boot takes the claim with a write, which its predecessor's reservation would refuse.
+  if (!claims_.list_other_boots(volume, writer).empty()) return {};
   return make_error(ErrorCode::kReservationConflict,
                     "host '{1}' has the writer claim of volume '{0}'; the hosts of a cluster need "
                     "'pairstore volume share {0}'",

@@ -16,6 +16,10 @@ constexpr uint16_t kLinkPort = 7100;
 
 }  // namespace
 
+bool is_waiting_for_absent_node(SimulatedController& controller) {
+  return controller.get_status().takeover_obstacle().contains("can rule out a newer write");
+}
+
 void enable_adaptive_timeouts(Settings& settings) {
   settings.detection.is_peer_timeout_adaptive = true;
   settings.watchdog.is_hang_timeout_adaptive = true;
@@ -92,6 +96,14 @@ Task<Status> SimulatedCluster::take_over_from_disk_log(size_t controller_index) 
   return send_admin_request(controller_index, request);
 }
 
+bool SimulatedCluster::start_without_partner(size_t controller_index) {
+  SimulatedController& controller = get_controller(controller_index);
+  controller.power_on();
+  if (!poll_until([&] { return is_waiting_for_absent_node(controller); })) return false;
+  std::ignore = world_.run_task(take_over_from_disk_log(controller_index));
+  return true;
+}
+
 void SimulatedCluster::continue_without_stopped_partners() {
   operator_task_ = end_waits_for_stopped_partners();
 }
@@ -100,9 +112,8 @@ Task<> SimulatedCluster::end_waits_for_stopped_partners() {
   while (true) {
     co_await sleep_for(get_operator_process(), kPollInterval);
     for (size_t index = 0; index < kControllerCount; ++index) {
-      const std::string obstacle = get_controller(index).get_status().takeover_obstacle();
       if (!get_controller(1 - index).is_running() &&
-          obstacle.contains("can rule out a newer write")) {
+          is_waiting_for_absent_node(get_controller(index))) {
         std::ignore = co_await take_over_from_disk_log(index);
       }
     }

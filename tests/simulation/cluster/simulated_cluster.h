@@ -49,6 +49,8 @@ class SimulatedCluster {
   Task<Status> send_admin_request(size_t controller_index, proto::AdminRequest request);
   Task<Status> hand_over(size_t source_index);
   Task<Status> take_over_from_disk_log(size_t controller_index);
+  // Powers the controller on, and requests that once. Returns false unless it has waited for it.
+  [[nodiscard]] bool start_without_partner(size_t controller_index);
   // From now on, an operator requests that of a controller whose partner is stopped, whenever it
   // waits for an absent node without any trace of a newer write.
   void continue_without_stopped_partners();
@@ -78,6 +80,8 @@ class SimulatedCluster {
   std::deque<SimulatedController> controllers_;
   Task<> operator_task_;
 };
+
+bool is_waiting_for_absent_node(SimulatedController& controller);
 
 // Creates a volume and returns its ID.
 Task<Result<VolumeId>> create_volume(PoolClient& client, std::string name, uint64_t size_bytes);

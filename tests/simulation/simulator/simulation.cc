@@ -113,7 +113,11 @@ void Simulation::restore_service(const DamageBudget& damage) {
     accept_data_loss(*index);  // Every acknowledged write must remain.
     return;
   }
-  if (context_.profile.is_journal_synced() && !damage.has_damaged_shelf()) return;
+  const bool is_waiting_for_log_disk =
+      damage.has_damaged_shelf() &&
+      (is_waiting_for_absent_node(context_.cluster.get_controller(0)) ||
+       is_waiting_for_absent_node(context_.cluster.get_controller(1)));
+  if (context_.profile.is_journal_synced() && !is_waiting_for_log_disk) return;
   for (size_t index = 0; index < kControllerCount; ++index) {
     const Status status = context_.world.run_task(context_.cluster.take_over_from_disk_log(index));
     if (status) {

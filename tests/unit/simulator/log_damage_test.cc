@@ -47,7 +47,6 @@ class LoggedPair {
     EXPECT_TRUE(world.run_task(client_.open_session()));
     volume_id_ = world.run_task(create_volume(client_, "volume", kMiB)).value();
     world.run_for(1s);
-    cluster.continue_without_stopped_partners();
   }
   LoggedPair(const LoggedPair&) = delete;
   LoggedPair& operator=(const LoggedPair&) = delete;
@@ -181,6 +180,10 @@ class LoggedPair {
     }
   }
 
+  void start_alone(size_t controller_index) {
+    EXPECT_TRUE(cluster.start_without_partner(controller_index));
+  }
+
   bool wait_for_owner() {
     return cluster.poll_until([this] { return cluster.find_owner().has_value(); }, 5s);
   }
@@ -280,7 +283,7 @@ TEST_P(LogDamageKindTest, RecoveryWaitsForTheShelfWithTheIntactCopy) {
   pair.erase_journals();
   pair.damage_write(pair.get_log(pair.holders[0]), 6, damage);
   pair.start_shelves(pair.holders[1]);
-  pair.owner.power_on();
+  pair.start_alone(0);
   pair.expect_wait("--accept-data-loss");
   pair.start_shelves();
   EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
@@ -292,7 +295,7 @@ TEST_P(LogDamageKindTest, LogDisksWithDifferentDamagedRecordsCompleteEachOther) 
   pair.damage_write(pair.get_log(pair.holders[1]), 6, damage);
   pair.damage_write(pair.get_log(pair.holders[0]), kLastWriteIndex, LogDamage::kPayloadBit);
   pair.start_shelves();
-  pair.owner.power_on();
+  pair.start_alone(0);
   EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
 }
 
@@ -306,7 +309,7 @@ TEST_P(LogDamageKindTest, EachJournalSuppliesTheRecordThatOnlyItHas) {
   pair.damage_write(pair.get_journal(0), 6, LogDamage::kGroup);
   pair.damage_write(pair.get_journal(1), 3, LogDamage::kGroup);
   pair.start_shelves();
-  pair.owner.power_on();
+  pair.start_alone(0);
   pair.expect_wait("--accept-data-loss");
   pair.partner.power_on();
   EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
@@ -327,7 +330,7 @@ TEST(LogTailTest, DamageToTheLastRecordIsNoTornTailWhileItsOtherCopyIsAbsent) {
     pair.erase_journals();
     pair.damage_write(pair.get_log(pair.holders[1]), kLastWriteIndex, damage);
     pair.start_shelves(pair.holders[0]);
-    pair.owner.power_on();
+    pair.start_alone(0);
     pair.expect_wait_for_shelf(pair.holders[0]);
     pair.start_shelves();
     EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
@@ -347,7 +350,7 @@ TEST(LogTailTest, CopiesThatAreDamagedAtDifferentOffsetsCompleteEachOther) {
     pair.damage_write(pair.get_log(pair.holders[0]), 6, first_damage);
     pair.damage_write(pair.get_log(pair.holders[1]), 6, second_damage);
     pair.start_shelves();
-    pair.owner.power_on();
+    pair.start_alone(0);
     EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
   }
 }
@@ -362,7 +365,7 @@ TEST(LogTailTest, AFlippedBitInEitherCopyOfTheLastRecordIsNoTornTail) {
     pair.erase_journal(0);
     pair.damage_last_write(first_damage, second_damage);
     pair.start_shelves();
-    pair.owner.power_on();
+    pair.start_alone(0);
     pair.expect_wait("the disk log is damaged at LSN");
     pair.partner.power_on();
     EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
@@ -380,7 +383,7 @@ TEST(LogTailTest, ARecordThatIsBrokenOnTwoDisksWaitsForTheOtherJournal) {
       pair.start_shelves();
       SimulatedController& first = pair.cluster.get_controller(index);
       SimulatedController& second = pair.cluster.get_controller(1 - index);
-      first.power_on();
+      pair.start_alone(index);
       EXPECT_FALSE(pair.wait_for_owner());
       EXPECT_THAT(first.get_status().takeover_obstacle(),
                   testing::HasSubstr("may be in the journal of " + second.get_name()));
@@ -507,7 +510,7 @@ TEST(LogTailTest, AcceptingDataLossEndsTheWait) {
   pair.erase_journals();
   pair.damage_write(pair.get_log(pair.holders[0]), 6, LogDamage::kPayloadBit);
   pair.start_shelves(pair.holders[1]);
-  pair.owner.power_on();
+  pair.start_alone(0);
   pair.expect_wait_for_shelf(pair.holders[1]);
   EXPECT_TRUE(pair.world.run_task(pair.cluster.accept_data_loss(0)));
   EXPECT_EQ(pair.owner.get_status().record().data_generation(), 1);
@@ -524,7 +527,7 @@ size_t count_writes_after_second_rollback(Duration duration, Mutation mutation) 
     pair.damage_write(pair.get_log(index), 6, LogDamage::kGroup);
   }
   pair.start_shelves();
-  pair.owner.power_on();
+  pair.start_alone(0);
   pair.expect_wait("--accept-data-loss");
   EXPECT_TRUE(pair.world.run_task(pair.cluster.accept_data_loss(0)));
   pair.world.run_for(duration);
@@ -587,7 +590,7 @@ TEST(LogTailTest, ALaterGroupShowsThatARecordWithoutAnIntactLogCopyWasDurable) {
       pair.damage_write(pair.get_log(index), kLastWriteIndex - 1, damage);
     }
     pair.start_shelves();
-    pair.owner.power_on();
+    pair.start_alone(0);
     pair.expect_wait("the disk log is damaged at LSN");
     pair.partner.power_on();
     EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
@@ -603,7 +606,7 @@ TEST(LogTailTest, ABrokenLastRecordBesideAReplacedLogDiskWaitsForThePartner) {
     replaced_log.storage.remove_file(replaced_log.path);
     pair.damage_write(pair.get_log(pair.holders[1]), kLastWriteIndex, damage);
     pair.start_shelves();
-    pair.owner.power_on();
+    pair.start_alone(0);
     pair.expect_wait_for_shelf(pair.holders[0]);
     pair.partner.power_on();
     EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
@@ -659,17 +662,18 @@ TEST(LogTailTest, APowerLossThatTearsBothCopiesNeedsNoCommand) {
   }
 }
 
-TEST(LogTailTest, ATornTailNeedsNoPartnerThatWasDownBefore) {
+TEST(LogTailTest, ATornTailIsNoGapIfThePartnerWasDownBefore) {
   LoggedPair pair;
   pair.partner.power_off();
   pair.world.run_for(5s);
   pair.write_and_cut_power();
   tear_last_group(pair);
   pair.start_shelves();
+  pair.start_alone(0);
   expect_takeover_without_last_group(pair);
 }
 
-TEST(LogTailTest, ARecordThatOneDiskLacksOrAFenceHasTruncatedNeedsNoPartner) {
+TEST(LogTailTest, ARecordThatOneDiskLacksOrAFenceHasTruncatedIsNoGap) {
   for (const LogDamage damage : {LogDamage::kGroup, LogDamage::kLastBlock}) {
     for (const LogDamage other_damage : {LogDamage::kLastSector, LogDamage::kLastBlock}) {
       LoggedPair pair;
@@ -677,6 +681,7 @@ TEST(LogTailTest, ARecordThatOneDiskLacksOrAFenceHasTruncatedNeedsNoPartner) {
       pair.erase_journals();
       pair.damage_last_write(damage, other_damage);
       pair.start_shelves();
+      pair.start_alone(0);
       expect_takeover_without_last_group(pair);
     }
   }
@@ -695,7 +700,7 @@ TEST(LogTailTest, ATornTailNeedsNoShelfThatWasDownBefore) {
   }
 }
 
-TEST(LogTailTest, ATornRecordThatATakeoverHasDiscardedCausesNoLaterWait) {
+TEST(LogTailTest, ATornRecordThatATakeoverHasDiscardedIsNoLaterGap) {
   LoggedPair pair;
   pair.write_and_cut_power();
   tear_last_group(pair);
@@ -706,7 +711,7 @@ TEST(LogTailTest, ATornRecordThatATakeoverHasDiscardedCausesNoLaterWait) {
   pair.owner.power_off();
   pair.partner.power_off();
   pair.erase_journals();
-  pair.owner.power_on();
+  pair.start_alone(0);
   EXPECT_TRUE(pair.wait_for_owner());
 }
 
@@ -724,7 +729,7 @@ TEST(LogTailTest, AShelfThatHasReturnedIsAwaitedAgain) {
   pair.erase_journals();
   pair.damage_write(pair.get_log(pair.holders[0]), kLastWriteIndex, LogDamage::kTornSector);
   pair.start_shelves(pair.holders[1]);
-  pair.owner.power_on();
+  pair.start_alone(0);
   pair.expect_wait_for_shelf(pair.holders[1]);
 }
 
@@ -734,7 +739,7 @@ TEST(MutationTest, ALateShelfLosesWritesWithoutTheLogTailCheck) {
   pair.erase_journals();
   pair.damage_write(pair.get_log(pair.holders[0]), 6, LogDamage::kPayloadBit);
   pair.start_shelves(pair.holders[1]);
-  pair.owner.power_on();
+  pair.start_alone(0);
   ASSERT_TRUE(pair.wait_for_owner());
   EXPECT_EQ(pair.owner.get_status().record().data_generation(), 0);
   EXPECT_EQ(pair.count_readable_writes(), 6);
@@ -747,7 +752,7 @@ TEST(MutationTest, DifferentDamagedRecordsAreAGapWithoutTheRecordMerge) {
   pair.damage_write(pair.get_log(pair.holders[0]), 3, LogDamage::kPayloadBit);
   pair.damage_write(pair.get_log(pair.holders[1]), 6, LogDamage::kPayloadBit);
   pair.start_shelves();
-  pair.owner.power_on();
+  pair.start_alone(0);
   pair.expect_wait("the disk log is damaged at LSN");
 }
 

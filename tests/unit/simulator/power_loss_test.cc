@@ -21,8 +21,7 @@ void cut_all_power(Scenario& scenario) {
 }
 
 void expect_service_from(Scenario& scenario, size_t controller_index) {
-  scenario.cluster.continue_without_stopped_partners();
-  scenario.cluster.get_controller(controller_index).power_on();
+  EXPECT_TRUE(scenario.cluster.start_without_partner(controller_index));
   EXPECT_TRUE(scenario.cluster.poll_until(
       [&] { return scenario.cluster.find_owner() == controller_index; }, 15s));
 }
@@ -197,7 +196,9 @@ TEST(PowerLossTest, TheDiskLogCompletesAJournalThatWasRolledBackWithoutReboot) {
     scenario.owner.kill();
     scenario.partner.kill();
     storage.restore_snapshot(snapshot);
-    expect_service_from(scenario, controller_index);
+    scenario.cluster.get_controller(controller_index).power_on();
+    EXPECT_TRUE(scenario.cluster.poll_until(
+        [&] { return scenario.cluster.find_owner() == controller_index; }, 15s));
   });
 }
 
@@ -211,8 +212,10 @@ TEST(PowerLossTest, FirstCommitAfterEnablingSyncCoversEarlierWrites) {
     scenario.partner.kill();
     scenario.cluster.set_journal_sync(true);
     scenario.damage = DamageBudget(make_synced_profile(seed));
-    scenario.cluster.continue_without_stopped_partners();
     scenario.owner.start();
+    const auto is_waiting = [&] { return is_waiting_for_absent_node(scenario.owner); };
+    ASSERT_TRUE(scenario.cluster.poll_until(is_waiting));
+    const Task<Status> command = scenario.cluster.take_over_from_disk_log(0);
     scenario.run_until_probe("disk_log.inherited_records_logged");
     scenario.run_burst(20ms);
     cut_all_power(scenario);

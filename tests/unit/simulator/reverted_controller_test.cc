@@ -44,7 +44,8 @@ struct Revert {
   // Of the reverted controller. The other one has "auto".
   std::optional<Duration> fixed_peer_timeout;
   bool is_link_cut = false;  // For 6 s from the revert on.
-  Duration other_pause{};    // The other controller is frozen for this long after the revert.
+  bool is_link_restored = true;
+  Duration other_pause{};  // The other controller is frozen for this long after the revert.
 };
 
 Bytes make_block(uint8_t value) { return Bytes(kBlockSize, std::byte{value}); }
@@ -69,8 +70,6 @@ struct Timeline {
     if (revert.other == OtherController::kDownBeforeSnapshot) other.kill();
     EXPECT_TRUE(world.run_task(write_volume(client, volume_id, 0, make_block(1))));
     world.run_for(2s + 30ms);
-    // The shelves restart to get their files.
-    cluster.continue_without_stopped_partners();
   }
 
   SimulatedCluster cluster;
@@ -171,6 +170,8 @@ std::optional<int> read_after_revert(const Revert& revert, Mutation mutation = k
 
   SimulatedCluster& cluster = restored.cluster;
   SimulatedController& reverted = cluster.get_controller(revert.controller_index);
+  // The shelves restart to get their files, which is one more failure.
+  if (revert.other != OtherController::kRunning) cluster.continue_without_stopped_partners();
   reverted.get_process().freeze();
   restored.other.kill();
   restored.other.get_machine().get_storage().restore_snapshot(
@@ -179,7 +180,9 @@ std::optional<int> read_after_revert(const Revert& revert, Mutation mutation = k
   if (revert.is_link_cut) {
     restored.world.get_network().set_two_way_cut(
         reverted.get_machine(), restored.other.get_machine(), true, NetworkPlane::kPairLink);
-    restored.world.schedule_event(6s, [&] { restored.world.get_network().restore_all_links(); });
+    if (revert.is_link_restored) {
+      restored.world.schedule_event(6s, [&] { restored.world.get_network().restore_all_links(); });
+    }
   }
   if (revert.other == OtherController::kRunning) restored.other.start();
   const size_t late_shelf_index = revert.unreadable_shelf_index
@@ -274,6 +277,16 @@ TEST(RevertedControllerTest, AnOwnerWithAdaptiveTimeoutsRecoversItsWrites) {
 TEST(RevertedControllerTest, AnOwnerWithAShortTimeoutWaitsForAPartnerWithAnAdaptiveOne) {
   const Revert revert{.is_sync_enabled = false, .fixed_peer_timeout = 200ms, .is_link_cut = true};
   EXPECT_EQ(read_after_revert(revert), 2);
+}
+
+TEST(RevertedControllerTest, AnOwnerServesNoOldDataWhileTheLinkStaysCut) {
+  for (const bool is_sync_enabled : {true, false}) {
+    const Revert revert{.is_sync_enabled = is_sync_enabled,
+                        .has_adaptive_timeouts = true,
+                        .is_link_cut = true,
+                        .is_link_restored = false};
+    EXPECT_EQ(read_after_revert(revert).value_or(2), 2);
+  }
 }
 
 TEST(RevertedControllerTest, NeitherAHangAlertNorATimeoutEndsTheWaitForThePartner) {
@@ -387,6 +400,7 @@ TEST(RevertedControllerTest, AReplacedLogDiskNeedsNoShelfThatWasDownBefore) {
   for (const bool restarts : {false, true}) {
     Timeline timeline({.other = OtherController::kDownBeforeSnapshot});
     SimulatedCluster& cluster = timeline.cluster;
+    cluster.continue_without_stopped_partners();
     cluster.get_shelf(0).kill();
     timeline.world.run_for(2s);
     if (restarts) cluster.get_controller(0).kill();
