@@ -20,7 +20,7 @@ from harness.gateway import Gateway
 from harness.ports import reserve_ports
 from harness.waiting import wait_until
 
-ROUND_COUNT = 2
+ROUND_COUNT = 3
 BLOCK_SIZE = 4096
 FIRST_MANAGER, SECOND_MANAGER = 0, 1
 CATALOG_STEPS = ("before intent", "after intent", "before completion", "before response")

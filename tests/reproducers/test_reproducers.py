@@ -23,6 +23,8 @@ def make_parameter(path):
     for frequency in ("every run", "some runs"):
         if f"# Known issue: shows in {frequency}." in header:
             marks.append(pytest.mark.xfail(raises=BugShowsError, strict=frequency == "every run"))
+    if any(line.startswith("# Extended:") for line in header):
+        marks.append(pytest.mark.extended)
     return pytest.param(path, id=f"{path.parent.name}/{path.stem}", marks=marks)
 
 

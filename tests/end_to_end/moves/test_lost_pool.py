@@ -126,7 +126,8 @@ def test_abandoned_copy_is_not_served_while_the_kept_one_is_offline(cluster, con
     limit_checkpoints(cluster, "pair1", "0")
     cluster.run_dev("start", "manager", "pair1-a", "pair1-b")
     cluster.wait_for_pools("pair1-a", state="online")
-    cluster.run("volume", "show", "data", "--timeout", "1s", expected_status=1)
+    refusal = cluster.run("volume", "show", "data", "--timeout", "1s", expected_status=1)
+    assert "is moving" in refusal.stderr
 
     start_abandoned_destination(cluster)
     verify_contents(cluster, contents)

@@ -1,3 +1,4 @@
+# Extended: it takes minutes.
 """A replaced gateway's write never applies after its successor's.
 
 Case: a gateway is paused with an unanswered write until its session has expired. A successor on the

@@ -112,6 +112,7 @@ def run_case(stack, directory):
         guest.read_console(),
     )
     print("kernel messages:", dict(collections.Counter(messages)))
+    failures += sorted(set(messages) & {"Double reply", "Unexpected reply", "Wrong magic"})
     return (
         bool(failures),
         f"round {round_count}: {failures or 'every read returned the latest write'}",

@@ -1,4 +1,4 @@
-# Known issue: shows in every run.
+# Known issue: shows in some runs.
 """An orderly exit releases the claim.
 
 The volume of an idle gateway moves, and the gateway then exits in order. db2 is refused until an

@@ -1,4 +1,4 @@
-# Known issue: shows in every run.
+# Known issue: shows in some runs.
 """A slow path delays requests, and they resume by themselves.
 
 The path from the controllers to one host carries 800 kbit/s without loss, so 256 KiB take 2.7 s.

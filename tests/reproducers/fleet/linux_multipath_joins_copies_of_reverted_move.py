@@ -1,3 +1,4 @@
+# Extended: it times an emulated guest for minutes.
 """Linux's multipath device continues on the old data of a reverted move.
 
 Promise: after an accepted data loss, iSCSI hosts get errors until `volume map` is repeated. Hosts

@@ -1,4 +1,4 @@
-# Known issue: shows in every run.
+# Known issue: shows in some runs.
 """A full journal must not push the pause of a takeover past 15 s.
 
 The shelves write 128 KiB/s for each pool, and 16 closed loops with sixteen 8 KiB writes each keep

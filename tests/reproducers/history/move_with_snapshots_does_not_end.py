@@ -1,4 +1,4 @@
-# Known issue: shows in every run.
+# Known issue: shows in some runs.
 """A moving volume can be snapshotted, and a move between slow pools still ends.
 
 A volume of 8 MiB moves between two pools with full journals, while it gets 400 KiB/s of writes and

@@ -1,4 +1,5 @@
 # Known issue: shows in every run.
+# Extended: it times an emulated guest for minutes.
 """A resize during a takeover, and a change to a read-write mapping, do not appear on Linux.
 
 Promise: with the files of packaging/multipath/, mappings and resizes appear by themselves.

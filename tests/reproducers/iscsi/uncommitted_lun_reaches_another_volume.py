@@ -1,3 +1,4 @@
+# Extended: it takes minutes.
 """The owner reports a LUN before its mapping is committed, and a takeover gives that LUN to another
 volume.
 

@@ -1,3 +1,4 @@
+# Extended: it times an emulated guest for minutes.
 """A volume that is mapped while one controller is down hangs after the giveback.
 
 Promise: with the files of packaging/multipath/, mappings appear by themselves, no planned operation

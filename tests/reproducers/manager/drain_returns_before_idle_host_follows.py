@@ -1,4 +1,4 @@
-# Known issue: shows in every run.
+# Known issue: shows in some runs.
 """An idle host learns of a move within 5 s, and `pair drain` waits for that.
 
 An idle host's volume moves twice between the pools of pair0. The operator then drains and removes

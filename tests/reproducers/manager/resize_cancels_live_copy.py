@@ -8,6 +8,7 @@ is cancelled with "offset ... are outside a volume of ... bytes" instead of star
 """
 
 import os
+from functools import partial
 import time
 
 from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
@@ -43,8 +44,9 @@ def run_case():
             wait_until(lambda: cluster.run_json("move", "list")["moves"][0]["copied_bytes"])
             if not IS_CONTROL:
                 grow_and_write(cluster, gateway)
-            wait_until(lambda: not cluster.run_json("move", "list")["moves"], "the move ends")
-            move = ApiClient(cluster).send_request("GET", f"/v1/moves/{move['id']}")
+            get_move = partial(ApiClient(cluster).send_request, "GET", f"/v1/moves/{move['id']}")
+            wait_until(lambda: get_move()["state"] in ("finished", "cancelled"), "the move ends")
+            move = get_move()
             return (
                 move["state"] != "finished",
                 f"the move is {move['state']} {move['cancel_reason']!r}",

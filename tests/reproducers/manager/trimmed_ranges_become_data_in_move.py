@@ -1,3 +1,4 @@
+# Extended: its set-up needs a minimum write rate.
 """Holes stay holes, and a move reserves the space that it needs before it copies.
 
 While a volume with 8 MiB of data moves, its host writes 300 MiB of temporary data, 10 MiB at a
@@ -13,6 +14,7 @@ instead of 8.
 
 import os
 import sys
+from functools import partial
 
 import nbd
 from control_plane_support import IS_CONTROL, MIB, run_script, start_cluster
@@ -68,8 +70,9 @@ def run_case():
                 write_and_trim(handle)
             assert cluster.run_json("move", "list")["moves"][0]["copied_bytes"] < 8 * MIB
             assert count_allocated_bytes(gateway) == 8 * MIB
-            wait_until(lambda: not cluster.run_json("move", "list")["moves"], "the move ends")
-            move = ApiClient(cluster).send_request("GET", f"/v1/moves/{move['id']}")
+            get_move = partial(ApiClient(cluster).send_request, "GET", f"/v1/moves/{move['id']}")
+            wait_until(lambda: get_move()["state"] in ("finished", "cancelled"), "the move ends")
+            move = get_move()
             allocated_mib = count_allocated_bytes(gateway) // MIB
             return (
                 move["state"] != "finished" or allocated_mib != 8,

@@ -1,4 +1,5 @@
 # Known issue: shows in every run.
+# Extended: it takes minutes.
 """Mappings move with a volume, and a pair can be drained.
 
 One volume, such as a boot image, is mapped read-only to 300 hosts with names of 63 characters.

@@ -1,3 +1,4 @@
+# Extended: it times an emulated guest for minutes.
 """Closing a connecting association costs Linux that path for minutes.
 
 The owner is cut off briefly, so its partner takes the pool and the host reconnects. The former

@@ -1,4 +1,5 @@
 # Known issue: shows in every run.
+# Extended: it takes minutes.
 """Each takeover leaks one session per NVMe host, until no new host can connect.
 
 250 NVMe hosts, half of the limit, stay connected through 17 takeovers and givebacks. Each of them

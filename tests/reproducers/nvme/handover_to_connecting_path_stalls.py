@@ -1,4 +1,5 @@
-# Known issue: shows in every run.
+# Known issue: shows in some runs.
+# Extended: it times an emulated guest for minutes.
 """`rolling-restart` hands the pool to a path that is still connecting.
 
 A path counts as live from its first I/O queue on, so the giveback starts while Linux still

@@ -1,3 +1,4 @@
+# Extended: it times an emulated guest for minutes.
 """An isolated former owner reports an old size, and Linux shrinks the device.
 
 The owner loses its cluster network (shelves and pair link), while its separate NVMe/TCP network

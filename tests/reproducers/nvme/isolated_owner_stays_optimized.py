@@ -1,3 +1,4 @@
+# Extended: it times an emulated guest for minutes.
 """An isolated former owner stays optimized, and stalls Linux for 30 s.
 
 The owner loses its cluster network (shelves and pair link), while its separate NVMe/TCP network

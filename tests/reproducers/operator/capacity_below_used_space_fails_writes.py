@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A controller refuses an unusable cluster file.
 
 A pool of 512M holds a reserved volume of 128 MiB and an unreserved one with 64 MiB of data. The

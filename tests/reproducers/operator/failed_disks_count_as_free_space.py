@@ -1,4 +1,5 @@
-# Known issue: shows in every run.
+# Known issue: shows in some runs.
+# Extended: its set-up needs a minimum write rate.
 """With a shelf down, new data has parity and a pool can be overwritten forever.
 
 A 4+2 pool is extended to 4 data disks per shelf, and is 94% full. Two disks of pair0-shelf0 are

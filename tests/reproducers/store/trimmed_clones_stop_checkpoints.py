@@ -1,3 +1,4 @@
+# Extended: it takes minutes.
 """Trims succeed in a full pool, and an acknowledged write can always be checkpointed.
 
 A volume with scattered blocks fills 90% of a pool. Clones of its snapshot are created and trimmed,

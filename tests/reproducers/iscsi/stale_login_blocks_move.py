@@ -1,0 +1,61 @@
+# Known issue: shows in every run.
+"""The login of a deleted host, or one that a restart has ended, blocks moves without a bound.
+
+Promise: the volumes of an iSCSI host can move once it has logged out.
+
+Case: db1 is deleted while it is logged in to both controllers. A new host gets its name, logs in to
+the owner, and logs out. `volume move` of its volume is refused, and advises a logout.
+
+--partner-restart keeps the host. The partner restarts, and the host logs out of its only session.
+--control logs the first sessions out before the deletion or restart.
+"""
+
+import sys
+import time
+
+from iscsi_support import GOOD, run_script
+
+OBSERVATION_SECONDS = 20
+
+
+def run_case(cluster, is_control):
+    cluster.start()
+    cluster.create_volume("data", size="4M")
+    host = cluster.create_host("db1")
+    cluster.run("volume", "map", "data", "db1")
+    lun = host.find_lun("data")
+    sessions = [host.log_in(0), host.log_in(1)]
+    assert sessions[0].read(lun, 0).status == GOOD
+    time.sleep(2)
+    if is_control:
+        for session in sessions:
+            session.log_out()
+        time.sleep(2)
+    if "--partner-restart" in sys.argv:
+        cluster.run_dev("kill", "pair0-b")
+        cluster.run_dev("start", "pair0-b")
+        cluster.wait_for_pool(takeover_possible=True)
+    else:
+        cluster.run("host", "delete", "db1")
+        (cluster.directory / "db1.toml").unlink()
+        host = cluster.create_host("db1")
+        cluster.run("volume", "map", "data", "db1")
+        lun = host.find_lun("data")
+    session = host.log_in(0)
+    assert session.read(lun, 0).status == GOOD
+    time.sleep(1)
+    session.log_out()
+
+    deadline = time.monotonic() + OBSERVATION_SECONDS
+    while time.monotonic() < deadline:
+        time.sleep(1)
+        result = cluster.run("volume", "move", "data", "--to", "pair0-b-pool0", check=False)
+        if result.returncode == 0:
+            print("OK: the volume has moved")
+            return 0
+    print(f"BUG: {OBSERVATION_SECONDS} s after the logout: {result.stderr.strip()}")
+    return 1
+
+
+if __name__ == "__main__":
+    run_script(run_case)
