@@ -5,7 +5,8 @@ pool still returned by itself.
 
 **Cause.** The command sent nothing for a pool that the partner already served.
 
-**Fix.** It asks that owner to set `is_giveback_manual`, and waits until that has a majority.
+**Fix.** It asks that owner to set `is_giveback_manual`, and waits until that has a majority. The first version also did that for a
+`rolling-restart` that was then refused, which `test_one_idle_gateway_of_two_with_the_cluster_file_vetoes_giveback` caught.
 
 **Test.** `tests/reproducers/operator/takeover_leaves_automatic_giveback_armed.py`
 

@@ -256,7 +256,8 @@ class PoolMover {
 
   // True if the destination has the source's pool because of a failure, and not by a command.
   bool awaits_automatic_giveback(const PoolView& view) const {
-    return view.get_server_index() == destination_index_ && !view.record.is_giveback_manual() &&
+    return !options_.keeps_automatic_giveback && view.get_server_index() == destination_index_ &&
+           !view.record.is_giveback_manual() &&
            view.pool.get_pool().home_owner_index != destination_index_ &&
            view.get_best_reply().configuration().feature_level() >= kFourthFeatureLevel;
   }

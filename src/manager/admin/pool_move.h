@@ -15,6 +15,8 @@ struct MoveOptions {
   bool from_disk_log = false;
   bool accept_data_loss = false;
   bool ignore_host_paths = false;  // Move a pool although a host does not reach the destination.
+  // A takeover leaves the pools that the partner already serves as they are.
+  bool keeps_automatic_giveback = false;
   // Bounds the wait for a resync, and for each answer of a controller.
   Duration timeout = std::chrono::minutes(2);
   // Called whenever a pool starts to wait for a different reason.

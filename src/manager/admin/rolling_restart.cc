@@ -179,6 +179,7 @@ class ControllerRestart {
 
 Task<Status> restart_pairs(Runtime& runtime, std::vector<std::vector<PoolLocator>> pairs,
                            MoveOptions options) {
+  options.keeps_automatic_giveback = true;  // The restart may still be refused.
   std::vector<std::string> outdated_names;
   for (const std::vector<PoolLocator>& pools : pairs) {
     for (size_t index = 0; index < kControllerCount; ++index) {
