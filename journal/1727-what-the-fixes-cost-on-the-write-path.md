@@ -1,0 +1,19 @@
+# What the fixes cost on the write path
+
+Commit d02b8c53 has XXH3 checksums, two copies of the metadata and new checks of each writer. It and b565d36 ran alternately, four
+times each, on an otherwise idle machine with 32 EPYC cores. Journals and disks were on tmpfs, with `journal.sync` and encryption,
+without TLS. Busy threads polled.
+
+    pairstore dev up DIR --pool-size 2G --set journal.sync=true
+    pairstore bench --duration 15s
+
+| Closed loop of 4 KiB writes | b565d36 | d02b8c53 |
+|---|---|---|
+| Writes/s, median | 336,000 | 338,000 |
+| Writes/s, range | 318,000 to 354,000 | 322,000 to 354,000 |
+| p99, range | 1.5 to 1.7 ms | 1.5 to 1.7 ms |
+| Longest pause of any run | 7.8 ms | 25.4 ms |
+| CPU seconds of a run, median | 319 | 320 |
+
+The rates do not differ beyond their noise. The other three runs of d02b8c53 paused for at most 9.0 ms. Reads, large writes, full
+pools and takeovers were not measured.
