@@ -753,7 +753,11 @@ TEST(MutationTest, DifferentDamagedRecordsAreAGapWithoutTheRecordMerge) {
   pair.damage_write(pair.get_log(pair.holders[1]), 6, LogDamage::kPayloadBit);
   pair.start_shelves();
   pair.start_alone(0);
-  pair.expect_wait("the disk log is damaged at LSN");
+  // Each attempt keeps the records of one more disk, so only the first shows the mutation.
+  pair.world.run_for(200ms);
+  EXPECT_EQ(pair.cluster.find_owner(), std::nullopt);
+  EXPECT_THAT(pair.owner.get_status().takeover_obstacle(),
+              testing::HasSubstr("the disk log is damaged at LSN"));
 }
 
 }  // namespace
