@@ -1,4 +1,3 @@
-# Extended: it takes minutes.
 """After `move cancel --accept-data-loss`, a manager sends hosts to the abandoned copy.
 
 Promise (docs/moving-volumes.md): should the lost destination return, "hosts get the source's

@@ -1,0 +1,45 @@
+# Known issue: shows in some runs.
+"""No write of a fenced process applies again, and a fence survives a move.
+
+A library process of db1 is fenced by `volume claim`, and `volume unfence` admits db1's new
+processes. The pair is rolled back with `--accept-data-loss`, which keeps the fence. The volume
+moves, and db2 writes N. The old process repeats open_volume() and its write, and both succeed.
+--control leaves the rollback out.
+"""
+
+import time
+
+from harness.moves import roll_back_pair
+from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
+from writer_support import LibraryProcess, read_first_byte
+
+
+def run_case(stack, directory):
+    cluster = start_cluster(stack, directory, "--pairs", "2", pool_size="128M",
+                            settings={"journal.sync": "false"})
+    cluster.wait_for_pools(takeover_possible=True)
+    cluster.create_volume("records")
+    db1 = register_host(cluster, "db1", "records")
+    db2 = register_host(cluster, "db2", "records")
+    fenced = LibraryProcess(stack, directory, db1).open_and_write("records", "1")
+    cluster.run("volume", "claim", "records", "--host", "db2")
+    LibraryProcess(stack, directory, db2).open_and_write("records", "2").close()
+    cluster.run("volume", "unfence", "records", "db1")
+
+    def reopen_and_write():
+        return [fenced.execute_command("open", "records"), fenced.execute_command("write", "O")]
+
+    assert "ok" not in reopen_and_write()
+    if not IS_CONTROL:
+        time.sleep(3)
+        roll_back_pair(cluster, "pair0")
+        assert "ok" not in reopen_and_write()
+    assert read_first_byte(stack, directory, cluster, "records") == "2"
+    cluster.run("volume", "move", "records", "--to", "pair1-a")
+    LibraryProcess(stack, directory, db2).open_and_write("records", "N").close()
+    replies = reopen_and_write()
+    value = read_first_byte(stack, directory, cluster, "records")
+    return value != "N", f"the fenced process got {replies}, and the block holds {value!r}"
+
+
+run_scenario(run_case)
