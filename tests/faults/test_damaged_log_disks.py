@@ -88,6 +88,7 @@ def test_accepting_data_loss_ends_the_wait(pair: IsolatedPair) -> None:
     data = os.urandom(WRITE_COUNT * WRITE_SIZE)
     start_without_intact_copy(pair, write_and_cut_power(pair, data))
     assert "rolled back" in pair.cluster.run("takeover", OWNER, "--accept-data-loss").stdout
+    pair.cluster.continue_without(OWNER)  # The other pool lacks that shelf too.
     assert read_writes(pair) == data[:6 * WRITE_SIZE].ljust(len(data), b"\0")
 
 

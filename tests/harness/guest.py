@@ -44,7 +44,7 @@ class Guest:
             "-smp", "2", "-m", "1G", "-nodefaults", "-display", "none", "-no-reboot",
             "-kernel", str(kernel.image_path), "-initrd", str(initramfs_path),
             "-append", "console=ttyS0 panic=-1 mitigations=off no_timer_check cryptomgr.notests "
-            f"modules={kernel.directory} shares={':'.join(shares)}",
+            f"maxcpus=1 modules={kernel.directory} shares={':'.join(shares)}",
             "-serial", f"file:{self.console_path}",
             "-netdev", "user,id=network,ipv6=off",
             "-device", "virtio-net-pci,netdev=network,romfile=",
