@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "simulation/simulator/simulation.h"
 
 namespace pairstore::simulation {
@@ -61,8 +63,12 @@ TEST(SeedTest, RandomFaultsReachTheRareBranches) {
                                             "write.duplicate",
                                             "write.journal_full",
                                             "write.pool_full"};
-  for (uint64_t seed = kFirstSeed; seed < kFirstSeed + kMaxSeedCount && !missing_probes.empty();
-       ++seed) {
+  // The first few reached every probe when they were chosen. A change of the code can need more.
+  std::vector<uint64_t> seed_offsets{26, 42, 52, 66, 70, 162, 185, 192};
+  std::ranges::copy(std::views::iota(uint64_t{0}, kMaxSeedCount), std::back_inserter(seed_offsets));
+  for (const uint64_t seed_offset : seed_offsets) {
+    if (missing_probes.empty()) break;
+    const uint64_t seed = kFirstSeed + seed_offset;
     const RunResult result = run_seed(seed);
     ASSERT_EQ(result.violation, std::nullopt) << "seed " << seed;
     for (const auto& [name, count] : result.probe_counts) missing_probes.erase(name);
