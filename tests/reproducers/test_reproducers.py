@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import warnings
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ from harness.cluster import BUILD_DIRECTORY, REPOSITORY_ROOT
 
 DIRECTORY = Path(__file__).parent
 TIMEOUT_SECONDS = 600
+MAX_SET_UP_COUNT = 3
 
 
 class BugShowsError(Exception):
@@ -31,21 +33,29 @@ def make_parameter(path):
 SCRIPTS = [path for path in sorted(DIRECTORY.glob("*/*.py")) if not path.stem.endswith("_support")]
 
 
-@pytest.mark.parametrize("path", [make_parameter(path) for path in SCRIPTS])
-def test_script(path, tmp_path):
+def run_script(path, output_path):
+    """Return the exit status and the end of the output."""
     environment = {
         "PAIRSTORE_BINARY": str(BUILD_DIRECTORY / "pairstore"),
         **os.environ,
         "PYTHONPATH": str(DIRECTORY.parent),
     }
     # A file, because a process that outlives the script would keep a pipe open.
-    output_path = tmp_path / "output"
     with output_path.open("w") as output_file:
         exit_status = subprocess.call(
             ["timeout", "--signal=INT", "--kill-after=30", str(TIMEOUT_SECONDS), sys.executable,
              path], cwd=REPOSITORY_ROOT, env=environment, stdin=subprocess.DEVNULL,
             stdout=output_file, stderr=output_file)
-    output = output_path.read_text(errors="replace")[-4000:]
+    return exit_status, output_path.read_text(errors="replace")[-4000:]
+
+
+@pytest.mark.parametrize("path", [make_parameter(path) for path in SCRIPTS])
+def test_script(path, tmp_path):
+    for _ in range(MAX_SET_UP_COUNT):
+        exit_status, output = run_script(path, tmp_path / "output")
+        if exit_status != 2:
+            break
+        warnings.warn(f"the set-up failed:\n{output}")
     if exit_status == 1:
         raise BugShowsError(output)
     assert exit_status == 0, f"the set-up failed:\n{output}"

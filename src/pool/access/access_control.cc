@@ -274,7 +274,8 @@ Status AccessControl::check_reserver(const Volume& volume, const WriterSession& 
   Status status = claim.check_fences(volume, writer, /*lifts_fence=*/false);
   if (!status || claim.find_other_holder(claims_.get_rules(), writer) == nullptr) return status;
   // A new boot takes the claim with a write, which its predecessor's reservation would refuse.
-  if (!claims_.list_other_boots(volume, writer).empty()) return {};
+  const std::vector<WriterIdentity> boots = claims_.list_other_boots(volume, writer);
+  if (!boots.empty() && std::ranges::all_of(boots, &WriterIdentity::is_stock)) return {};
   return make_error(ErrorCode::kReservationConflict,
                     "host '{1}' has the writer claim of volume '{0}'; the hosts of a cluster need "
                     "'pairstore volume share {0}'",
