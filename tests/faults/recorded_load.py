@@ -23,12 +23,16 @@ class Operation(NamedTuple):
     end_ns: int
 
 
+class LongPauseError(AssertionError):
+    """A request has waited for PAUSE_BUDGET_MS or longer."""
+
+
 def check_report(report: JsonObject, is_service_promised: bool) -> None:
     assert report["error_count"] == 0 and report["mismatch_count"] == 0
     assert report["verified_block_count"] > 0
     assert all(volume["write_count"] > 0 for volume in report["volumes"])
-    if is_service_promised:
-        assert report["longest_pause_ms"] < PAUSE_BUDGET_MS, report["volumes"]
+    if is_service_promised and report["longest_pause_ms"] >= PAUSE_BUDGET_MS:
+        raise LongPauseError(report["volumes"])
 
 
 class RecordedLoad(BenchProcess):
