@@ -20,6 +20,11 @@ bool may_be_other_path(const WriterIdentity& holder, const WriterIdentity& write
 
 }  // namespace
 
+void WriterIdentity::merge_partner_boot_id(uint64_t observed_boot_id) {
+  if (observed_boot_id == 0 || observed_boot_id == partner_boot_id) return;
+  partner_boot_id = partner_boot_id == 0 ? observed_boot_id : kAmbiguousBootId;
+}
+
 WriterIdentity WriterIdentity::get_boot_scope() const {
   WriterIdentity scope = *this;
   scope.socket_path.clear();
@@ -72,6 +77,14 @@ WriterMatch compare_writers(const WriterIdentity& holder, std::string_view holde
              : kOtherMachine;
 }
 
+bool has_wildcard_address_match(const WriterIdentity& holder, const WriterIdentity& writer) {
+  // Without an address, make_stock_identity() derives both fields from the same text.
+  return holder.is_stock() && holder.has_same_machine(writer) && holder.boot_id != 0 &&
+         writer.boot_id != 0 &&
+         (holder.boot_id == writer.host_identifier_digest ||
+          writer.boot_id == holder.host_identifier_digest);
+}
+
 uint64_t derive_writer_id(std::string_view text) {
   const Bytes digest = compute_hmac_sha256(text, view_as_bytes("pairstore writer identity"));
   ByteSpan input = digest;
@@ -98,6 +111,20 @@ bool has_writer_identities(const proto::VolumeAccess& access) {
          std::ranges::any_of(access.fences(), has_identity);
 }
 
+void remove_fourth_level_fields(proto::VolumeAccess& access) {
+  access.clear_former_paths();
+  access.clear_has_same_controllers();
+  if (access.has_last_writer()) access.mutable_last_writer()->clear_partner_boot_id();
+  for (auto& scope : *access.mutable_follower_scopes()) scope.clear_partner_boot_id();
+  for (auto& fence : *access.mutable_fences()) {
+    if (fence.has_identity()) fence.mutable_identity()->clear_partner_boot_id();
+  }
+  for (auto& writer : *access.mutable_writers()) {
+    writer.clear_absent_instance_digests();
+    if (writer.has_identity()) writer.mutable_identity()->clear_partner_boot_id();
+  }
+}
+
 proto::WriterIdentity encode_writer_identity(const WriterIdentity& identity) {
   proto::WriterIdentity message;
   message.set_host_name(identity.host_name);
@@ -108,6 +135,7 @@ proto::WriterIdentity encode_writer_identity(const WriterIdentity& identity) {
   message.set_socket_path(identity.socket_path);
   message.set_host_identifier_digest(identity.host_identifier_digest);
   message.set_controller_mask(identity.controller_mask);
+  message.set_partner_boot_id(identity.partner_boot_id);
   return message;
 }
 
@@ -119,7 +147,8 @@ WriterIdentity decode_writer_identity(const proto::WriterIdentity& message) {
           .boot_id = message.boot_id(),
           .socket_path = message.socket_path(),
           .host_identifier_digest = message.host_identifier_digest(),
-          .controller_mask = message.controller_mask()};
+          .controller_mask = message.controller_mask(),
+          .partner_boot_id = message.partner_boot_id()};
 }
 
 }  // namespace pairstore

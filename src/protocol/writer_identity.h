@@ -13,6 +13,8 @@ namespace pairstore {
 // The machine of every NVMe initiator. Its NQN, which the credential stands for, identifies it.
 inline constexpr uint64_t kStockMachineId = 1;
 inline constexpr uint32_t kBothControllersMask = 0b11;
+// The partner_boot_id of an initiator that has had several. derive_writer_id() never returns it.
+inline constexpr uint64_t kAmbiguousBootId = 1;
 
 // A field is empty or 0 if the client has not stated it. In the scope of a fence, such a field
 // matches every value.
@@ -29,6 +31,11 @@ struct WriterIdentity {
   uint64_t host_identifier_digest = 0;
   // Only of an NVMe initiator: the controllers that are known to see it with boot_id.
   uint32_t controller_mask = 0;
+  // Only of an initiator: the boot_id of its path to the other controller, if that differs.
+  uint64_t partner_boot_id = 0;
+
+  // Sets partner_boot_id, to kAmbiguousBootId if it has another value. Ignores 0.
+  void merge_partner_boot_id(uint64_t observed_boot_id);
 
   [[nodiscard]] bool is_administrator() const { return host_name == kAdministratorHostName; }
   [[nodiscard]] bool is_anonymous() const { return machine_name.empty(); }
@@ -67,6 +74,10 @@ enum class WriterMatch : uint8_t {
 WriterMatch compare_writers(const WriterIdentity& holder, std::string_view holder_address,
                             const WriterIdentity& writer, std::string_view writer_address);
 
+// True for two initiators with one Host Identifier, of which one was identified without an address
+// because its host had allows_multiple_addresses.
+bool has_wildcard_address_match(const WriterIdentity& holder, const WriterIdentity& writer);
+
 // Returns a value other than 0 and kStockMachineId that is specific to pairstore and does not
 // reveal text, as machine-id(5) prescribes for the machine ID.
 uint64_t derive_writer_id(std::string_view text);
@@ -80,6 +91,9 @@ WriterIdentity make_stock_identity(std::string host_name, std::string_view host_
 
 // True if a pool needs feature level 3 to store access.
 bool has_writer_identities(const proto::VolumeAccess& access);
+
+// Removes the fields that a pool below feature level 4 cannot store.
+void remove_fourth_level_fields(proto::VolumeAccess& access);
 
 proto::WriterIdentity encode_writer_identity(const WriterIdentity& identity);
 WriterIdentity decode_writer_identity(const proto::WriterIdentity& message);

@@ -3,12 +3,22 @@
 #include "base/test_hooks.h"
 #include "manager/moves/concurrency.h"
 #include "protocol/host_protocol.h"
+#include "protocol/writer_identity.h"
 
 namespace pairstore {
 namespace {
 
 // Leaves room for the fields that MoveEndpoint adds.
 constexpr size_t kMaxImageCommandSize = kMaxCommandSize - 32;
+
+void adapt_access_to_destination(const MoveContext& context, proto::MoveItem& item) {
+  if (!item.has_access()) return;
+  proto::VolumeAccess& access = *item.mutable_access();
+  access.set_has_same_controllers(!access.writers().empty() &&
+                                  context.move.source.get_pair().name ==
+                                      context.move.destination.get_pair().name);
+  if (context.destination_level < kFourthFeatureLevel) remove_fourth_level_fields(access);
+}
 
 }  // namespace
 
@@ -57,6 +67,7 @@ Task<Status> put_image(MoveContext& context, proto::MoveImage& image) {
   proto::MoveCommand command;
   *command.mutable_put_image() = image;
   if (!is_at_third_level) remove_snapshot_group(*command.mutable_put_image()->mutable_item());
+  adapt_access_to_destination(context, *command.mutable_put_image()->mutable_item());
   if (const size_t size = command.ByteSizeLong(); size > kMaxImageCommandSize) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "the mappings, writers, fences and reservation keys of '{}' take {} "

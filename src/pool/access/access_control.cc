@@ -126,7 +126,10 @@ proto::VolumeAccess AccessControl::describe_exported_volume(VolumeId volume_id) 
   for (auto& writer : *access.mutable_writers()) {
     writer.clear_expired_client_ids();
     const WriterIdentity identity = get_stored_identity(writer, writer.name());
-    if (claims_.has_strict_fences() && identity.is_anonymous()) {
+    if (!claims_.has_strict_fences()) continue;
+    const auto digests = claims_.list_instance_digests(volume_id, identity);
+    writer.mutable_absent_instance_digests()->Assign(digests.begin(), digests.end());
+    if (identity.is_anonymous()) {
       writer.set_peer_address(claims_.get_claim(volume_id).writers.at(identity).peer_address);
     }
   }
@@ -387,6 +390,14 @@ Status AccessControl::apply_record(const proto::WriterRecord& record) {
   } else if (record.has_peer_address()) {
     writer_sessions_.set_peer_address(record.client_id(), record.peer_address());
     claims_.update_peer_address(get_writer(record.client_id()));
+  } else if (record.has_supersede_sessions()) {
+    const auto& client_ids = record.supersede_sessions().client_ids();
+    claims_.supersede_sessions(record.client_id(),
+                               std::vector<ClientId>(client_ids.begin(), client_ids.end()));
+  } else if (record.has_confirm_session()) {
+    claims_.confirm_session(record.client_id());
+  } else if (record.has_release_volume_id()) {
+    claims_.release_superseded_claim(record.release_volume_id());
   } else if (const Volume* volume = catalog_.find_by_id(record.replace_boot_volume_id())) {
     claims_.replace_boot(*volume, get_writer(record.client_id()));
   }
@@ -410,13 +421,14 @@ Status AccessControl::apply_command(const proto::AccessCommand& command, ClientI
                                     uint64_t sequence_number) {
   if (command.has_resume_writes()) {
     writer_sessions_.resume_writes(client_id, sequence_number);
+    claims_.confirm_session(client_id);
     return {};
   }
   if (command.has_attach_volume()) {
     return attach_volume(command.attach_volume(), client_id, sequence_number);
   }
   if (command.has_confirm_partner_path()) {
-    confirm_partner_path(client_id);
+    confirm_partner_path(client_id, command.confirm_partner_path().boot_id());
     return {};
   }
   if (command.has_put_host()) return put_host(command.put_host());
@@ -496,10 +508,11 @@ void AccessControl::begin_typed_writers() {
   for (const auto& [name, host] : hosts_.get_records()) assign_luns(name);
 }
 
-void AccessControl::confirm_partner_path(ClientId client_id) {
+void AccessControl::confirm_partner_path(ClientId client_id, uint64_t boot_id) {
   WriterIdentity identity = get_writer_identity(client_id);
   if (!identity.is_stock()) return;
-  identity.controller_mask = kBothControllersMask;
+  if (boot_id == 0) identity.controller_mask = kBothControllersMask;
+  identity.merge_partner_boot_id(boot_id);
   claims_.update_controller_mask(identity);
   writer_sessions_.set_identity(client_id, std::move(identity));
 }
@@ -572,11 +585,11 @@ void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access
     writer.clear_client_ids();
     // An export has the address only of a writer without a machine, which nothing else identifies.
     if (!claims_.has_strict_fences()) writer.clear_peer_address();
-    // An initiator with one address for both controllers has no other path to be confused with.
-    const bool has_one_address =
-        claims_.has_strict_fences() && writer.identity().controller_mask() == kBothControllersMask;
-    if (writer.has_identity() && !has_one_address)
+    // An initiator can reach another pair from any address. See former_paths.
+    if (writer.has_identity() && !access.has_same_controllers()) {
       writer.mutable_identity()->clear_controller_mask();
+      writer.mutable_identity()->clear_partner_boot_id();
+    }
     const WriterIdentity identity = get_stored_identity(writer, writer.name());
     if (has_typed_writers()) {
       *access.add_follower_scopes() = encode_writer_identity(identity.get_boot_scope());
@@ -706,6 +719,8 @@ Status AccessControl::put_host(const proto::HostRecord& host) {
   fence_former_names(previous, former_names);
   if (stored->credential_id() != previous.credential_id())
     revoke_credential(previous, is_same_host);
+  // Only now, so that the LUNs of a host that was logged in have been retired.
+  if (!is_same_host && claims_.has_strict_fences()) on_host_removal_(previous.name());
   if (has_same_names) return {};
   view_versions_.invalidate_volumes(host.name());
   assign_luns(host.name());

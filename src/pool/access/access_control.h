@@ -28,16 +28,20 @@ class AccessControl {
  public:
   // may_reconnect tells whether a stock host has connected, and has not shut down in order since.
   // has_login tells whether proto::StockLogins has a controller for its iSCSI sessions.
+  // on_host_removal is called, from feature level 4, when a host's registration ends.
   AccessControl(
       const VolumeCatalog& catalog, HostSessionTable& sessions,
       std::function<bool(const std::string& /*host_name*/)> may_reconnect =
           [](const std::string& /*host_name*/) { return true; },
       std::function<bool(const std::string& /*host_name*/)> has_login =
-          [](const std::string& /*host_name*/) { return false; })
+          [](const std::string& /*host_name*/) { return false; },
+      std::function<void(const std::string& /*host_name*/)> on_host_removal =
+          [](const std::string& /*host_name*/) {})
       : catalog_(catalog),
         sessions_(sessions),
         may_reconnect_(std::move(may_reconnect)),
-        has_login_(std::move(has_login)) {}
+        has_login_(std::move(has_login)),
+        on_host_removal_(std::move(on_host_removal)) {}
 
   // Requires that the catalog has been loaded.
   Status load(const proto::PoolMetadata& metadata);
@@ -61,7 +65,7 @@ class AccessControl {
   // Returns an empty name for an unknown or revoked credential.
   [[nodiscard]] std::string_view get_host_name(CredentialId credential_id) const;
   [[nodiscard]] bool has_typed_writers() const {
-    return claims_.get_rules() == ClaimRules::kTypedWriters;
+    return claims_.get_rules() >= ClaimRules::kTypedWriters;
   }
   [[nodiscard]] const WriterSessions& get_writer_sessions() const { return writer_sessions_; }
   // Requires that the session exists.
@@ -180,7 +184,7 @@ class AccessControl {
   [[nodiscard]] bool may_resend_writes(VolumeId volume_id, const proto::HostRecord& host) const;
   [[nodiscard]] std::vector<WriterSession> list_open_sessions() const;
   void begin_typed_writers();
-  void confirm_partner_path(ClientId client_id);
+  void confirm_partner_path(ClientId client_id, uint64_t boot_id);
   // An initiator is known by its NQN or IQN, so its fences must outlast the record that had it.
   void fence_former_names(const proto::HostRecord& previous, std::span<const std::string> names);
   void transfer_nqn_fences(VolumeId volume_id);
@@ -205,6 +209,7 @@ class AccessControl {
   HostSessionTable& sessions_;
   std::function<bool(const std::string&)> may_reconnect_;
   std::function<bool(const std::string&)> has_login_;
+  std::function<void(const std::string&)> on_host_removal_;
   HostTable hosts_;
   VolumePages pages_;
   ViewVersions view_versions_;

@@ -36,6 +36,9 @@ void VolumeClaim::load(const proto::VolumeAccess& access) {
   for (const auto& scope : access.follower_scopes()) {
     follower_scopes.insert(decode_writer_identity(scope));
   }
+  for (const auto& path : access.former_paths()) {
+    former_paths.push_back(decode_writer_identity(path));
+  }
   for (const auto& fence : access.fences()) {
     fences[get_stored_identity(fence, fence.host_name())] = fence;
   }
@@ -43,7 +46,9 @@ void VolumeClaim::load(const proto::VolumeAccess& access) {
     writers[get_stored_identity(writer, writer.name())] = {
         {writer.client_ids().begin(), writer.client_ids().end()},
         writer.peer_address(),
-        {writer.expired_client_ids().begin(), writer.expired_client_ids().end()}};
+        {writer.expired_client_ids().begin(), writer.expired_client_ids().end()},
+        {writer.absent_instance_digests().begin(), writer.absent_instance_digests().end()},
+        {writer.superseded_client_ids().begin(), writer.superseded_client_ids().end()}};
   }
   if (is_held && writers.empty()) {
     writers[{.host_name = access.writer_host_name()}].client_ids.insert(
@@ -55,7 +60,7 @@ void VolumeClaim::save(ClaimRules rules, bool includes_client_ids,
                        proto::VolumeAccess& access) const {
   // Every release can parse the name of any other identity, so a volume can move to an older pool.
   const auto needs_identity = [rules](const WriterIdentity& identity) {
-    return rules == ClaimRules::kTypedWriters &&
+    return rules >= ClaimRules::kTypedWriters &&
            (identity.machine_id != 0 || (!identity.is_administrator() && !identity.is_anonymous()));
   };
   access.set_is_shared(is_shared);
@@ -66,7 +71,11 @@ void VolumeClaim::save(ClaimRules rules, bool includes_client_ids,
     if (needs_identity(identity)) *entry.mutable_identity() = encode_writer_identity(identity);
     entry.mutable_expired_client_ids()->Add(writer.expired_client_ids.begin(),
                                             writer.expired_client_ids.end());
+    entry.mutable_absent_instance_digests()->Add(writer.absent_instance_digests.begin(),
+                                                 writer.absent_instance_digests.end());
     if (!includes_client_ids) continue;
+    entry.mutable_superseded_client_ids()->Add(writer.superseded_client_ids.begin(),
+                                               writer.superseded_client_ids.end());
     entry.mutable_client_ids()->Add(writer.client_ids.begin(), writer.client_ids.end());
     entry.set_peer_address(writer.peer_address);
   }
@@ -84,6 +93,9 @@ void VolumeClaim::save(ClaimRules rules, bool includes_client_ids,
   access.mutable_fenced_nqn_digests()->Add(fenced_nqn_digests.begin(), fenced_nqn_digests.end());
   access.mutable_fenced_client_ids()->Add(fenced_client_ids.begin(), fenced_client_ids.end());
   access.set_last_forgotten_client_id(last_forgotten_client_id);
+  for (const WriterIdentity& path : former_paths) {
+    *access.add_former_paths() = encode_writer_identity(path);
+  }
   for (const WriterIdentity& scope : follower_scopes) {
     *access.add_follower_scopes() = encode_writer_identity(scope);
   }
@@ -93,9 +105,12 @@ WriterMatch VolumeClaim::match_holder(ClaimRules rules, const WriterMap::value_t
                                       const WriterSession& writer) {
   const auto& [identity, state] = holder;
   if (identity.host_name != writer.identity.host_name) return WriterMatch::kOtherMachine;
+  if (rules >= ClaimRules::kStrictFences && has_wildcard_address_match(identity, writer.identity)) {
+    return WriterMatch::kSameBoot;
+  }
   const bool is_reservation = identity.is_anonymous() && state.client_ids.empty();
   const bool is_address_unknown = state.peer_address.empty() || writer.peer_address.empty();
-  if (rules == ClaimRules::kTypedWriters) {
+  if (rules >= ClaimRules::kTypedWriters) {
     return is_reservation && is_address_unknown
                ? WriterMatch::kSameBoot
                : compare_writers(identity, state.peer_address, writer.identity,
@@ -124,7 +139,10 @@ WriterIdentity VolumeClaim::refine_identity(ClaimRules rules, const WriterSessio
     const WriterIdentity& earlier = holder.first;
     if (!earlier.is_stock() || match_holder(rules, holder, writer) != WriterMatch::kSameBoot)
       continue;
-    if (earlier == identity) identity.controller_mask |= earlier.controller_mask;
+    if (earlier == identity) {
+      identity.controller_mask |= earlier.controller_mask;
+      identity.merge_partner_boot_id(earlier.partner_boot_id);
+    }
     if (earlier.host_identifier_digest != writer.identity.host_identifier_digest) {
       identity.host_identifier_digest = 0;
     }
@@ -140,11 +158,18 @@ const WriterIdentity* VolumeClaim::find_other_holder(ClaimRules rules,
   };
   if (const auto own = writers.find(writer.identity); own != writers.end()) {
     const bool has_joined = own->second.client_ids.contains(writer.client_id);
-    if (has_joined && rules == ClaimRules::kTypedWriters) return nullptr;
+    if (has_joined && rules >= ClaimRules::kTypedWriters) return nullptr;
     if (!writer.identity.is_anonymous() && !excludes_writer(*own)) return nullptr;
   }
   const auto holder = std::ranges::find_if(writers, excludes_writer);
   return holder == writers.end() ? nullptr : &holder->first;
+}
+
+bool VolumeClaim::is_superseded() const {
+  return is_held && absl::c_all_of(writers, [](const auto& entry) {
+           const Writer& writer = entry.second;
+           return !writer.client_ids.empty() && writer.client_ids == writer.superseded_client_ids;
+         });
 }
 
 std::vector<WriterIdentity> VolumeClaim::list_replaced_followers(bool was_held) const {
@@ -216,7 +241,10 @@ Status VolumeClaim::check_fences(const Volume& volume, const WriterSession& writ
 Status VolumeClaim::check_other_paths(const Volume& volume, const WriterIdentity& initiator) const {
   if (last_writer == initiator || writers.contains(initiator)) return {};
   for (const auto& [scope, fence] : fences) {
+    const bool has_other_partner_path =
+        scope.partner_boot_id > kAmbiguousBootId && scope.partner_boot_id != initiator.boot_id;
     if (fence.is_lifted() || scope.boot_id == 0 || !scope.has_same_machine(initiator) ||
+        has_other_partner_path ||
         compare_writers(scope, "", initiator, "") != WriterMatch::kSameBoot) {
       continue;
     }
@@ -248,11 +276,20 @@ VolumeClaim::Writer& VolumeClaim::insert_writer(ClaimRules rules, const WriterId
   const bool is_change = is_change_of_writer(last_writer, identity);
   // The clients of a writer that has stayed attached since the volume was shared are current.
   if (is_change && node.empty() && !is_held) ++writer_change_count;
-  if (is_change || (rules == ClaimRules::kTypedWriters && !identity.is_anonymous())) {
+  if (is_change || (rules >= ClaimRules::kTypedWriters && !identity.is_anonymous())) {
     last_writer = identity.get_boot_scope();
   }
   is_held = true;
   return writer;
+}
+
+void VolumeClaim::add_former_path(const WriterIdentity& holder, WriterIdentity& successor) {
+  if (!holder.is_stock() || !successor.is_stock()) return;
+  if (holder.controller_mask != 0 && !has_wildcard_address_match(holder, successor)) {
+    successor.merge_partner_boot_id(holder.boot_id);
+  }
+  if (former_paths.size() >= kMaxFormerPathCount) former_paths.erase(former_paths.begin());
+  former_paths.push_back(holder);
 }
 
 void VolumeClaim::count_shared_writer(const WriterIdentity& identity) {
@@ -274,7 +311,7 @@ void VolumeClaim::lift_fences(const WriterIdentity& writer) {
 
 bool VolumeClaim::has_excess_fences(ClaimRules rules) const {
   const auto is_counted = [rules](const auto& entry) {
-    return entry.second.is_lifted() || rules != ClaimRules::kTypedWriters;
+    return entry.second.is_lifted() || rules < ClaimRules::kTypedWriters;
   };
   return std::cmp_greater(absl::c_count_if(fences, is_counted), kMaxUnmergedFenceCount);
 }
@@ -304,7 +341,7 @@ void VolumeClaim::merge_lifted_fences(ClaimRules rules, const std::string& host_
     if (fence.is_lifted()) last_client_ids.push_back(fence.last_client_id());
   }
   std::ranges::sort(last_client_ids, std::greater());
-  const size_t spared_count = rules == ClaimRules::kTypedWriters ? kSparedFenceCount : 0;
+  const size_t spared_count = rules >= ClaimRules::kTypedWriters ? kSparedFenceCount : 0;
   if (last_client_ids.size() <= spared_count) return;
   const size_t merged_count = std::erase_if(fences, [&](const auto& entry) {
     if (!is_of_host(entry) || !entry.second.is_lifted()) return false;

@@ -28,12 +28,17 @@ inline constexpr uint64_t kForgottenNqnDigest = 0;
 // Of one writer, and of the detached writers of one volume. Beyond it, the oldest is forgotten,
 // and from feature level 4 covered by last_forgotten_client_id.
 inline constexpr size_t kMaxExpiredClientCount = 256;
+// Of one volume. Beyond it, the oldest is forgotten.
+inline constexpr size_t kMaxFormerPathCount = 8;
+// Of one writer. The successor of a further instance needs a forced attach.
+inline constexpr size_t kMaxAbsentInstanceCount = 32;
 
 // The rules by which commands are decided. A replay applies those under which a record was written.
 enum class ClaimRules : uint8_t {
   kFirstRelease,  // A credential is one writer, and an attach lifts a fence.
   kNamedWriters,  // Only the administrator has machines, and an unknown address matches any.
   kTypedWriters,  // Feature level 3.
+  kStrictFences,  // Feature level 4.
 };
 
 // A session that writes.
@@ -65,7 +70,9 @@ struct VolumeClaim {
   struct Writer {
     ClientIdSet client_ids;
     std::string peer_address;
-    ClientIdSet expired_client_ids;  // See proto::VolumeAccess.
+    ClientIdSet expired_client_ids;                     // See proto::VolumeAccess.
+    absl::btree_set<uint64_t> absent_instance_digests;  // See proto::VolumeAccess.
+    ClientIdSet superseded_client_ids;                  // See proto::VolumeAccess.
   };
   using WriterMap = std::map<WriterIdentity, Writer>;
 
@@ -80,6 +87,7 @@ struct VolumeClaim {
   ClientIdSet fenced_client_ids;             // See proto::VolumeAccess.
   std::set<WriterIdentity> follower_scopes;  // See proto::VolumeAccess.
   ClientId last_forgotten_client_id = 0;     // See proto::VolumeAccess.
+  std::vector<WriterIdentity> former_paths;  // See proto::VolumeAccess.
 
   void load(const proto::VolumeAccess& access);
   void save(ClaimRules rules, bool includes_client_ids, proto::VolumeAccess& access) const;
@@ -95,6 +103,8 @@ struct VolumeClaim {
   // Returns a writer that excludes the session, or null.
   [[nodiscard]] const WriterIdentity* find_other_holder(ClaimRules rules,
                                                         const WriterSession& writer) const;
+  // True if the claim is held, and only by sessions in superseded_client_ids.
+  [[nodiscard]] bool is_superseded() const;
   // Returns the follower_scopes that have lost the claim, which a writer has just taken or joined.
   [[nodiscard]] std::vector<WriterIdentity> list_replaced_followers(bool was_held) const;
   [[nodiscard]] Status check_holder(ClaimRules rules, const Volume& volume,
@@ -107,6 +117,8 @@ struct VolumeClaim {
   [[nodiscard]] Status check_writer_count(const Volume& volume, const WriterIdentity& writer) const;
 
   Writer& insert_writer(ClaimRules rules, const WriterIdentity& identity);
+  // Records that successor inherits the claim of holder, if both are initiators.
+  void add_former_path(const WriterIdentity& holder, WriterIdentity& successor);
   // For a writer that is about to join the shared volume. Raises writer_change_count unless its
   // boot is attached already, or was the last to leave.
   void count_shared_writer(const WriterIdentity& identity);

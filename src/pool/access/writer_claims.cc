@@ -8,7 +8,9 @@
 namespace pairstore {
 
 ClaimRules WriterClaims::get_rules() const {
-  if (has_typed_writers_) return ClaimRules::kTypedWriters;
+  if (has_typed_writers_) {
+    return has_strict_fences_ ? ClaimRules::kStrictFences : ClaimRules::kTypedWriters;
+  }
   return catalog_.has_lifetime() ? ClaimRules::kNamedWriters : ClaimRules::kFirstRelease;
 }
 
@@ -157,13 +159,15 @@ void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
   const ClaimRules rules = get_rules();
   VolumeClaim& claim = get_mutable_claim(volume_id);
   if (claim.is_shared && rules == ClaimRules::kFirstRelease) return;
-  const WriterIdentity identity = claim.refine_identity(rules, writer);
+  WriterIdentity identity = claim.refine_identity(rules, writer);
+  std::erase(claim.former_paths, identity);
   const bool was_held = claim.is_held;
   if (has_strict_fences_ && claim.is_shared) claim.count_shared_writer(identity);
   ClientIdSet inherited_client_ids;
   std::erase_if(claim.writers, [&](const auto& holder) {
     if (!VolumeClaim::is_inherited_by(rules, holder, writer)) return false;
     merge_expired_clients(holder.second.expired_client_ids, inherited_client_ids, claim);
+    if (has_strict_fences_) claim.add_former_path(holder.first, identity);
     return true;
   });
   if (claim.writers.empty()) claim.is_held = false;
@@ -177,18 +181,27 @@ void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
     }
   }
   VolumeClaim::Writer& entry = claim.insert_writer(rules, identity);
-  entry.client_ids.insert(writer.client_id);
   merge_expired_clients(inherited_client_ids, entry.expired_client_ids, claim);
+  join_writer(volume_id, entry, writer);
+  if (!claim.is_held) return;
+  for (const WriterIdentity& scope : claim.list_replaced_followers(was_held)) {
+    fence_followers(volume_id, scope, writer);
+  }
+}
+
+void WriterClaims::join_writer(VolumeId volume_id, VolumeClaim::Writer& entry,
+                               const WriterSession& writer) {
+  VolumeClaim& claim = get_mutable_claim(volume_id);
+  entry.client_ids.insert(writer.client_id);
+  if (!entry.absent_instance_digests.empty()) {
+    entry.absent_instance_digests.erase(derive_writer_id(get_instance_name(writer.client_id)));
+  }
   for (auto& [holder, state] : claim.writers)
     state.expired_client_ids.erase(writer.first_client_id);
   // The client's own forced attach can have detached its earlier writer.
   claim.fenced_client_ids.erase(writer.first_client_id);
   if (!writer.peer_address.empty()) entry.peer_address = writer.peer_address;
   volumes_by_client_.emplace(writer.client_id, volume_id);
-  if (!claim.is_held) return;
-  for (const WriterIdentity& scope : claim.list_replaced_followers(was_held)) {
-    fence_followers(volume_id, scope, writer);
-  }
 }
 
 Status WriterClaims::attach_writer(const Volume& volume, const WriterSession& writer,
@@ -216,6 +229,7 @@ Status WriterClaims::attach_writer(const Volume& volume, const WriterSession& wr
   if (command.is_forced()) {
     take_claim_by_force(volume.id(), writer);
   } else {
+    replace_absent_instance(volume.id(), writer);
     for (const std::string& name : command.replaced_writer_names()) {
       replace_gateway(volume.id(), name, writer);
     }
@@ -235,13 +249,26 @@ Status WriterClaims::attach_writer(const Volume& volume, const WriterSession& wr
       claim.merge_lifted_fences(rules, writer.identity.host_name, writer, open_sessions);
     }
   }
-  add_writer(volume.id(), writer);
+  // Clients repeat their attach by themselves, as after a move or an expiry. Among the writers that
+  // remain from the time when the volume was shared, only a write decides.
+  const auto own = claim.writers.find(writer.identity);
+  if (has_strict_fences_ && !claim.is_shared && !claim.is_held && own != claim.writers.end() &&
+      claim.writers.size() > 1) {
+    join_writer(volume.id(), own->second, writer);
+  } else {
+    add_writer(volume.id(), writer);
+  }
   return {};
 }
 
 void WriterClaims::replace_boot(const Volume& volume, const WriterSession& writer) {
   const std::vector<WriterIdentity> holders = list_other_boots(volume, writer);
   if (holders.empty()) return;
+  // The holder was taken for another path of this initiator, and has now proved to be another boot.
+  if (std::erase(get_mutable_claim(volume.id()).former_paths, writer.identity) > 0) {
+    fence_scope(volume.id(), writer.identity.get_boot_scope());
+    return;
+  }
   record_probe("access.boot_replaced");
   for (const WriterIdentity& holder : holders) {
     fence_holder(volume.id(), holder, &writer, /*includes_machine=*/true);
@@ -272,7 +299,14 @@ void WriterClaims::assign_claim(VolumeId volume_id, const std::string& host_name
 
 void WriterClaims::fence_clients(VolumeId volume_id, const WriterIdentity& scope,
                                  ClientId exempt_client_id) {
-  const auto [entry, is_new] = get_mutable_claim(volume_id).fences.try_emplace(scope);
+  auto& fences = get_mutable_claim(volume_id).fences;
+  // The key has what is known of the initiator's paths, which may differ from its earlier fence.
+  if (has_strict_fences_ && scope.is_stock() && scope.boot_id != 0 && fences.contains(scope)) {
+    auto node = fences.extract(scope);
+    node.key() = scope;
+    fences.insert(std::move(node));
+  }
+  const auto [entry, is_new] = fences.try_emplace(scope);
   proto::VolumeAccess::Fence& fence = entry->second;
   fence.set_last_client_id(sessions_.get_last_client_id());
   fence.set_exempt_client_id(exempt_client_id);
@@ -317,11 +351,15 @@ void WriterClaims::count_writable_mapping(VolumeId volume_id) {
 
 Status WriterClaims::lift_fences(const Volume& volume, std::string_view name) {
   bool has_fence = false;
-  for (auto& [scope, fence] : get_mutable_claim(volume.id()).fences) {
+  VolumeClaim& claim = get_mutable_claim(volume.id());
+  for (auto& [scope, fence] : claim.fences) {
     if (name != format_scope_name(scope) && name != format_scope_name(scope.get_machine_scope()) &&
         name != scope.host_name) {
       continue;
     }
+    std::erase_if(claim.former_paths, [&lifted = scope](const WriterIdentity& path) {
+      return lifted.contains(path) || lifted.partner_boot_id == path.boot_id;
+    });
     fence.set_is_lifted(true);
     has_fence = true;
   }
@@ -361,7 +399,9 @@ void WriterClaims::apply_forgotten_nqn_fences(VolumeId volume_id, const proto::H
 void WriterClaims::remove_host(const std::string& host_name) {
   for (auto& [volume_id, claim] : claims_) {
     const auto is_of_host = [&](const auto& entry) { return entry.first.host_name == host_name; };
+    const auto is_path_of_host = [&](const auto& path) { return path.host_name == host_name; };
     if (std::erase_if(claim.fences, is_of_host) > 0) on_change_(volume_id);
+    if (std::erase_if(claim.former_paths, is_path_of_host) > 0) on_change_(volume_id);
     for (const WriterIdentity& writer : list_writers(volume_id)) {
       if (writer.host_name == host_name) remove_writer(volume_id, writer);
     }
@@ -376,6 +416,9 @@ void WriterClaims::record_expiry(ClientId client_id) {
       if (!writer.client_ids.contains(client_id)) continue;
       merge_expired_clients({sessions_.get_owner(client_id).first_client_id},
                             writer.expired_client_ids, claim);
+      if (!get_instance_name(client_id).empty()) {
+        add_instance_digest(identity, client_id, writer.absent_instance_digests);
+      }
     }
   }
 }
@@ -385,7 +428,8 @@ void WriterClaims::remove_session(ClientId client_id, bool keeps_claims) {
     volumes_by_client_.erase({client_id, volume_id});
     for (auto& [identity, writer] : get_mutable_claim(volume_id).writers) {
       if (writer.client_ids.erase(client_id) == 0) continue;
-      if (writer.client_ids.empty() && !keeps_claims) {
+      const bool was_superseded = writer.superseded_client_ids.erase(client_id) > 0;
+      if (writer.client_ids.empty() && (!keeps_claims || was_superseded)) {
         remove_writer(volume_id, WriterIdentity(identity));
       }
       break;
@@ -404,7 +448,8 @@ void WriterClaims::update_peer_address(const WriterSession& writer) {
 void WriterClaims::update_controller_mask(const WriterIdentity& identity) {
   for (auto& [volume_id, claim] : claims_) {
     if (auto node = claim.writers.extract(identity); !node.empty()) {
-      node.key().controller_mask = identity.controller_mask;
+      node.key().controller_mask |= identity.controller_mask;
+      node.key().merge_partner_boot_id(identity.partner_boot_id);
       claim.writers.insert(std::move(node));
       on_change_(volume_id);
     }

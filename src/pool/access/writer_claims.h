@@ -66,7 +66,8 @@ class WriterClaims {
   void add_writer(VolumeId volume_id, const WriterSession& writer);
   Status attach_writer(const Volume& volume, const WriterSession& writer,
                        const proto::AccessCommand::AttachVolume& command);
-  // Fences list_other_boots(), and gives their claim to the session.
+  // Fences list_other_boots(), and gives their claim to the session. Fences the session's boot
+  // instead if it is among the former_paths.
   void replace_boot(const Volume& volume, const WriterSession& writer);
   // Fences the writers of other hosts, and lifts this host's fence. An empty name frees the claim.
   void assign_claim(VolumeId volume_id, const std::string& host_name);
@@ -94,11 +95,31 @@ class WriterClaims {
   // If keeps_claims, the writer stays attached even if this was its last session.
   void remove_session(ClientId client_id, bool keeps_claims);
   void update_peer_address(const WriterSession& writer);
-  // Replaces the controller_mask of every writer with this identity.
+  // Merges the controller_mask and partner_boot_id into every writer with this identity.
   void update_controller_mask(const WriterIdentity& identity);
   void set_shared(VolumeId volume_id, bool is_shared);
 
+  // These concern the clients that a writer has lost, and are in absent_clients.cc.
+  // Returns the writer's absent_instance_digests, with those that a move would add.
+  [[nodiscard]] absl::btree_set<uint64_t> list_instance_digests(
+      VolumeId volume_id, const WriterIdentity& identity) const;
+  // Returns the other sessions of the writers that the session belongs to, unless superseded.
+  [[nodiscard]] ClientIdSet list_sibling_sessions(ClientId client_id) const;
+  [[nodiscard]] bool is_session_superseded(ClientId client_id) const;
+  // See proto::WriterRecord.
+  void supersede_sessions(ClientId client_id, std::span<const ClientId> silent_client_ids);
+  void confirm_session(ClientId client_id);
+  void release_superseded_claim(VolumeId volume_id);
+
  private:
+  // Empty for a session that has ended.
+  [[nodiscard]] std::string_view get_instance_name(ClientId client_id) const;
+  void add_instance_digest(const WriterIdentity& identity, ClientId client_id,
+                           absl::btree_set<uint64_t>& digests) const;
+  // Detaches a writer whose only client was an earlier incarnation of successor without a session.
+  void replace_absent_instance(VolumeId volume_id, const WriterSession& successor);
+  // Adds the session to entry, a writer of the volume, without taking the claim.
+  void join_writer(VolumeId volume_id, VolumeClaim::Writer& entry, const WriterSession& writer);
   VolumeClaim& get_mutable_claim(VolumeId volume_id);
   // VolumeClaim::check_fences(), which from feature level 4 covers an initiator's other path too.
   [[nodiscard]] Status check_fences(const Volume& volume, const VolumeClaim& claim,

@@ -33,7 +33,7 @@ void WriterSessions::load(const proto::AccessState& state) {
 void WriterSessions::save(ClaimRules rules, proto::AccessState& state) const {
   for (const auto& [client_id, session] : sessions_) {
     proto::AccessState::HostSession entry;
-    if (!session.identity.is_anonymous() && rules == ClaimRules::kTypedWriters) {
+    if (!session.identity.is_anonymous() && rules >= ClaimRules::kTypedWriters) {
       *entry.mutable_identity() = encode_writer_identity(session.identity);
     } else if (!session.identity.is_anonymous()) {
       entry.set_writer_name(format_writer_name(session.identity));
@@ -72,7 +72,7 @@ void WriterSessions::add_session(ClientId client_id, std::string_view host_name,
                                  const proto::OpenSession& request) {
   Session& session = sessions_[client_id] = {.identity = {.host_name = std::string(host_name)},
                                              .can_resume_writes = request.can_resume_writes()};
-  const bool has_typed_writers = rules == ClaimRules::kTypedWriters;
+  const bool has_typed_writers = rules >= ClaimRules::kTypedWriters;
   if (!has_typed_writers && !session.identity.is_administrator()) return;
   session.peer_address = request.peer_address();
   // An owner of release 0.1.0 journals an identity that it does not know, and ignores it.

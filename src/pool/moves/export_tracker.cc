@@ -138,6 +138,7 @@ void ExportTracker::start_round(const proto::MoveCommand& command, ClientId move
       .mover_client_id = mover_client_id,
       .logs_snapshots = command.start_round().logs_snapshots(),
       .is_live = !takes_snapshots(move, command),
+      .exports_fourth_level_fields = has_safe_revert(command),
       .volumes = describe_volumes(move.move_id()),
       .temporary_snapshots = {move.temporary_snapshots().begin(), move.temporary_snapshots().end()},
       .last_volume_id = command.start_round().logs_snapshots() ? move.last_pinned_id() : UINT32_MAX,
@@ -206,7 +207,12 @@ std::vector<MoveItem> ExportTracker::describe_volumes(uint64_t move_id) const {
   std::vector<MoveItem> items;
   for (const std::string& name : exports_.find_export(move_id)->volume_names()) {
     const Volume* volume = exports_.get_catalog().find_by_name(name);
-    if (volume != nullptr) items.push_back(exports_.describe_item(*volume));
+    if (volume == nullptr) continue;
+    // The start or exit of a further process of a writer must not end the round.
+    MoveItem& item = items.emplace_back(exports_.describe_item(*volume));
+    for (auto& writer : *item.mutable_access()->mutable_writers()) {
+      writer.clear_absent_instance_digests();
+    }
   }
   return items;
 }
@@ -222,6 +228,7 @@ MoveItem ExportTracker::describe_item(Round& round, const Volume& volume) const 
     round.mapped_snapshot_ids.insert(item.id());
   }
   remove_lifted_fences(item);
+  if (!round.exports_fourth_level_fields) remove_fourth_level_fields(*item.mutable_access());
   return item;
 }
 

@@ -46,6 +46,8 @@ class ExportTracker {
     ClientId mover_client_id = 0;
     bool logs_snapshots = false;
     bool is_live = false;
+    // The mover removes what its destination cannot store. An earlier one would pass it on.
+    bool exports_fourth_level_fields = false;
     // The state at the start. A change of one of the volumes ends the round.
     std::vector<proto::MoveItem> volumes;
     std::vector<proto::MoveItem> temporary_snapshots;

@@ -52,6 +52,11 @@ void PinnedHosts::set_pinned(CredentialId credential_id, bool is_pinned) {
   }
 }
 
+void PinnedHosts::remove_host(const std::string& host_name) {
+  host_names_.erase(host_name);
+  std::erase_if(login_masks_, [&](const auto& entry) { return entry.first.first == host_name; });
+}
+
 void PinnedHosts::pin_all_hosts() {
   for (const auto& [name, host] : access_.get_hosts().get_records()) {
     if (can_be_stock_host(host)) host_names_.insert(name);

@@ -23,6 +23,8 @@ class PinnedHosts {
                                         const std::string& instance_name) const;
   void set_login_mask(const proto::StockLogins& logins);
   void set_pinned(CredentialId credential_id, bool is_pinned);
+  // A later host of that name starts without logins.
+  void remove_host(const std::string& host_name);
   // For a state that may lack connections: pins every host that can be a stock host.
   void pin_all_hosts();
   // Fails with kReservationConflict if the volume is mapped to a pinned host.

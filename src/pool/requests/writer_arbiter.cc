@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kRefusalEventInterval = std::chrono::minutes(1);
 constexpr size_t kMaxRefusalEventsPerInterval = 64;
 constexpr size_t kMaxPeerAddressSize = 64;
+// Keeps the record within the journal space that is reserved beside a command.
+constexpr int kMaxSupersededSessionsPerRecord = 128;
 
 }  // namespace
 
@@ -32,22 +34,34 @@ Result<bool> WriterArbiter::arbitrate_claim(ClientId client_id, VolumeId volume_
     return false;
   }
   const WriterSession session = access_.get_writer(client_id);
+  if (try_release_claim(*volume, session)) return true;
   const std::vector<WriterIdentity> holders =
       access_.get_claims().list_other_boots(*volume, session);
   if (holders.empty()) {
     report_refusal(*volume, session);
     return false;
   }
+  proto::WriterRecord record;
+  record.set_client_id(client_id);
+  record.set_replace_boot_volume_id(volume_id);
+  if (absl::c_linear_search(access_.get_claims().get_claim(volume_id).former_paths,
+                            session.identity)) {
+    logger_.log_warning("{} has taken volume '{}' from {}, which is fenced",
+                        format_scope_name(holders.front()), volume->name(),
+                        format_scope_name(session.identity));
+    append_record(record);
+    return false;
+  }
+  const auto activation = activation_times_.find(volume_id);
+  const TimePoint activation_time =
+      activation == activation_times_.end() ? TimePoint() : activation->second;
   const TimePoint last_activity = find_last_activity(volume_id, holders);
   const Duration timeout = get_replacement_timeout();
-  if (sessions_.get_session_time() - last_activity > timeout) {
+  if (sessions_.get_session_time() - std::max(last_activity, activation_time) > timeout) {
     logger_.log_warning(
         "{} takes volume '{}' from {}, which has been unreachable for {} and is fenced",
         format_scope_name(session.identity), volume->name(), format_scope_name(holders.front()),
         format_duration(timeout));
-    proto::WriterRecord record;
-    record.set_client_id(client_id);
-    record.set_replace_boot_volume_id(volume_id);
     append_record(record);
     return true;
   }
@@ -63,6 +77,58 @@ Result<bool> WriterArbiter::arbitrate_claim(ClientId client_id, VolumeId volume_
                     volume->name(), format_scope_name(holders.front()), format_duration(timeout));
 }
 
+bool WriterArbiter::try_release_claim(const Volume& volume, const WriterSession& session) {
+  const VolumeClaim& claim = access_.get_claims().get_claim(volume.id());
+  if (!claim.is_superseded() || !claim.check_fences(volume, session, /*lifts_fence=*/false) ||
+      claim.find_other_holder(access_.get_claims().get_rules(), session) == nullptr) {
+    return false;
+  }
+  const TimePoint threshold = sessions_.get_session_time() - get_replacement_timeout();
+  for (const auto& [holder, writer] : claim.writers) {
+    for (const ClientId client_id : writer.client_ids) {
+      if (state_.get_sessions().get_last_activity(client_id) >= threshold) return false;
+    }
+  }
+  logger_.log_warning("{} takes volume '{}' from {}, whose last running client has detached it",
+                      format_scope_name(session.identity), volume.name(),
+                      format_scope_name(claim.writers.begin()->first));
+  proto::WriterRecord record;
+  record.set_client_id(session.client_id);
+  record.set_release_volume_id(volume.id());
+  append_record(record);
+  return true;
+}
+
+void WriterArbiter::supersede_silent_sessions(ClientId client_id) {
+  if (!access_.get_claims().has_strict_fences()) return;
+  const HostSessionTable& table = state_.get_sessions();
+  proto::WriterRecord record;
+  record.set_client_id(client_id);
+  for (const ClientId sibling_id : access_.get_claims().list_sibling_sessions(client_id)) {
+    if (table.get_last_activity(sibling_id) < table.get_first_activity(client_id) &&
+        record.supersede_sessions().client_ids_size() < kMaxSupersededSessionsPerRecord) {
+      record.mutable_supersede_sessions()->add_client_ids(sibling_id);
+    }
+  }
+  if (record.has_supersede_sessions()) append_record(record);
+}
+
+void WriterArbiter::record_activation(uint64_t move_id) {
+  const auto move = state_.get_imports().get_imports().find(move_id);
+  if (move == state_.get_imports().get_imports().end()) return;
+  const TimePoint now = sessions_.get_session_time();
+  std::erase_if(activation_times_,
+                [&](const auto& entry) { return now - entry.second > get_replacement_timeout(); });
+  const auto can_follow = [](const proto::VolumeAccess::Writer& writer) {
+    return writer.identity().machine_id() != kStockMachineId;
+  };
+  for (const proto::MoveImage& image : move->second.images()) {
+    if (absl::c_any_of(image.item().access().writers(), can_follow)) {
+      activation_times_[image.volume_id()] = now;
+    }
+  }
+}
+
 void WriterArbiter::record_ending_sessions(const proto::Command& command, ClientId client_id) {
   const HostSessionTable& table = state_.get_sessions();
   const auto record_end = [&](ClientId ended_id) {
@@ -71,6 +137,11 @@ void WriterArbiter::record_ending_sessions(const proto::Command& command, Client
       time = std::max(time, table.get_last_activity(ended_id));
     }
   };
+  if (command.move().has_activate_import()) record_activation(command.move().move_id());
+  if (command.access().has_release_claims() ||
+      (command.has_close_session() && !command.close_session().keeps_claims())) {
+    supersede_silent_sessions(client_id);
+  }
   if (command.has_close_session()) record_end(client_id);
   if (!command.has_fence_earlier_sessions()) return;
   for (const ClientId other_id : table.list_sessions(table.get_owner(client_id).credential_id)) {
@@ -80,15 +151,21 @@ void WriterArbiter::record_ending_sessions(const proto::Command& command, Client
 }
 
 void WriterArbiter::record_peer_address(ClientId client_id, std::string_view peer_address) {
-  if (peer_address.empty() || peer_address.size() > kMaxPeerAddressSize ||
-      !writer_.has_feature_level(kThirdFeatureLevel) ||
-      access_.get_writer_sessions().get_session(client_id).peer_address == peer_address ||
+  if (!writer_.has_feature_level(kThirdFeatureLevel) ||
       !state_.get_sessions().check_session(client_id) || sessions_.is_paused() ||
       !writer_.has_space(0)) {
     return;
   }
   proto::WriterRecord record;
   record.set_client_id(client_id);
+  if (access_.get_claims().is_session_superseded(client_id)) {
+    record.mutable_confirm_session();
+    append_record(record);
+  }
+  if (peer_address.empty() || peer_address.size() > kMaxPeerAddressSize ||
+      access_.get_writer_sessions().get_session(client_id).peer_address == peer_address) {
+    return;
+  }
   record.set_peer_address(std::string(peer_address));
   append_record(record);
 }

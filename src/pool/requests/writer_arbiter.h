@@ -21,9 +21,11 @@ class WriterArbiter {
   // while it is unknown whether they run. Records an event if another writer excludes the session.
   // Requires journal space for a small record.
   Result<bool> arbitrate_claim(ClientId client_id, VolumeId volume_id);
-  // Call before the command is journaled. Keeps the activity times of the sessions that it ends.
+  // Call before the command is journaled. Keeps the activity times of the sessions that it ends,
+  // and of the writers that it imports. Journals the sessions that a detaching client supersedes.
   void record_ending_sessions(const proto::Command& command, ClientId client_id);
-  // Journals the address unless the session has it already, or the journal takes no record now.
+  // For a keepalive. Journals the address unless the session has it already, and that a superseded
+  // session runs. Does nothing if the journal takes no record now.
   void record_peer_address(ClientId client_id, std::string_view peer_address);
 
  private:
@@ -31,6 +33,10 @@ class WriterArbiter {
   // Not earlier than the time at which this owner began to serve.
   [[nodiscard]] TimePoint find_last_activity(VolumeId volume_id,
                                              std::span<const WriterIdentity> holders) const;
+  // Returns true if it has released a claim that only superseded, unreachable sessions held.
+  bool try_release_claim(const Volume& volume, const WriterSession& session);
+  void supersede_silent_sessions(ClientId client_id);
+  void record_activation(uint64_t move_id);
   void report_refusal(const Volume& volume, const WriterSession& session);
   void append_record(const proto::WriterRecord& record);
 
@@ -42,6 +48,8 @@ class WriterArbiter {
   Logger logger_;
   // The last activity of each volume's writer sessions that have ended.
   std::map<VolumeId, TimePoint> ended_session_activity_;
+  // When each moved volume with gateways or library clients was activated. They follow it later.
+  std::map<VolumeId, TimePoint> activation_times_;
   std::map<std::pair<VolumeId, WriterIdentity>, TimePoint> refusal_event_times_;
 };
 

@@ -121,7 +121,8 @@ class PoolState {
       [this](const std::string& host_name) {
         return exports_.get_pinned_hosts().is_pinned(host_name);
       },
-      [this](const std::string& host_name) { return has_iscsi_login(host_name); }};
+      [this](const std::string& host_name) { return has_iscsi_login(host_name); },
+      [this](const std::string& host_name) { exports_.get_pinned_hosts().remove_host(host_name); }};
   ExportTable exports_{catalog_, access_};
   ImportTable imports_{catalog_, access_};
   ManagerRecordTable manager_records_;

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Another boot is refused while the holder is reachable, and the claim moves with a volume.
 
 The holder's gateway runs and reaches both pools, and its client is idle for a few seconds. A clone

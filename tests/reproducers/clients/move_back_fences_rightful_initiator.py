@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """The only machine of a host keeps writing its volume after a move and a move back.
 
 One iSCSI machine reaches pair0 from 127.0.1.10 and pair1 from 127.0.2.10, as with one subnet for

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """Another boot that takes a volume fences the old boot, also after a move.
 
 An iSCSI host with a path to only one controller writes and logs out, and the volume moves. A clone

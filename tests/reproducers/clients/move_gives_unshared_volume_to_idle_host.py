@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """After `volume unshare`, the first host to write takes the volume, and a move changes no claim.
 
 db1 writes a shared volume, and the standby db2 has it attached but never writes. The volume is

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A program with an instance_name replaces its namesake, on any machine of its host.
 
 The program crashes on machine 1, and its volume moves. Its restart on machine 2 is refused.

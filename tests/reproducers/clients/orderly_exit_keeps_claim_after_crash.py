@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """The claim is released when the writer's last gateway or library client exits in order.
 
 A library program without an instance_name is killed, starts again, and later exits in order. No

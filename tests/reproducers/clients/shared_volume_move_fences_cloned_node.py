@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Every read-write host may write a shared volume, and gateways follow its move.
 
 Two running machines from one VM template (same /etc/machine-id, different boots and host names)

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """The login of a deleted host, or one that a restart has ended, blocks moves without a bound.
 
 Promise: the volumes of an iSCSI host can move once it has logged out.
@@ -7,6 +6,7 @@ Case: db1 is deleted while it is logged in to both controllers. A new host gets 
 the owner, and logs out. `volume move` of its volume is refused, and advises a logout.
 
 --partner-restart keeps the host. The partner restarts, and the host logs out of its only session.
+That move stays refused, because the host may be reconnecting to the partner.
 --control logs the first sessions out before the deletion or restart.
 """
 

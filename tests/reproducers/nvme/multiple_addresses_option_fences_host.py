@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Changing --allow-multiple-addresses makes the only writer "another boot".
 
 One NVMe host keeps its NQN, Host Identifier and IP address throughout. The operator runs `host

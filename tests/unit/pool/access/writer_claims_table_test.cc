@@ -303,5 +303,76 @@ TEST_F(StrictFencesTest, ForgottenExpiredClientIsRefused) {
   EXPECT_FALSE(can_write(resumed));
 }
 
+class ClaimSuccessionTest : public WriterClaimsTableTest {
+ protected:
+  ClaimSuccessionTest() {
+    claims_.set_typed_writers(true);
+    claims_.set_strict_fences(true);
+  }
+
+  static WriterIdentity make_initiator(std::string_view address, size_t controller_index) {
+    return make_stock_identity("db1", "identifier", address, controller_index);
+  }
+
+  // Connects, writes while every other boot is unreachable, and disconnects.
+  bool write_as_initiator(const WriterIdentity& identity) {
+    const WriterSession session = open_session(identity);
+    claims_.replace_boot(volume_, session);
+    const bool is_admitted = can_write(session);
+    if (is_admitted) claims_.add_writer(volume_.id(), session);
+    claims_.remove_session(session.client_id, /*keeps_claims=*/true);
+    save_access();
+    return is_admitted;
+  }
+};
+
+TEST_F(ClaimSuccessionTest, FormerPathIsFencedOnTheControllerOfItsSuccessor) {
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_TRUE(write_as_initiator(make_initiator("10.0.0.1", 0)));
+    EXPECT_TRUE(write_as_initiator(make_initiator("10.0.0.2", 1)));
+  }
+  EXPECT_EQ(save_access().fences_size(), 0);
+  EXPECT_FALSE(write_as_initiator(make_initiator("10.0.0.1", 1)));
+  EXPECT_FALSE(write_as_initiator(make_initiator("10.0.0.1", 0)));
+  EXPECT_TRUE(write_as_initiator(make_initiator("10.0.0.2", 1)));
+  EXPECT_TRUE(claims_.lift_fences(volume_, "db1"));
+  EXPECT_TRUE(write_as_initiator(make_initiator("10.0.0.1", 1)));
+}
+
+TEST_F(ClaimSuccessionTest, BootFenceCoversOnlyAnUnambiguousPartnerPath) {
+  for (const bool is_ambiguous : {false, true}) {
+    claims_.remove_all_volumes();
+    const WriterIdentity old_partner_path = make_initiator("10.0.1.1", 1);
+    const WriterIdentity new_partner_path = make_initiator("10.0.1.2", 1);
+    WriterIdentity old_boot = make_initiator("10.0.0.1", 0);
+    old_boot.merge_partner_boot_id(old_partner_path.boot_id);
+    if (is_ambiguous) old_boot.merge_partner_boot_id(new_partner_path.boot_id);
+    EXPECT_TRUE(write_as_initiator(old_boot));
+    EXPECT_TRUE(write_as_initiator(make_initiator("10.0.0.2", 0)));
+    EXPECT_FALSE(write_as_initiator(old_partner_path));
+    EXPECT_EQ(write_as_initiator(new_partner_path), !is_ambiguous);
+  }
+}
+
+TEST_F(ClaimSuccessionTest, ChangeOfMultipleAddressesOptionFencesNothing) {
+  for (const std::string_view address : {"10.0.0.1", "", "10.0.0.1", ""}) {
+    EXPECT_TRUE(write_as_initiator(make_initiator(address, 0)));
+  }
+  EXPECT_EQ(save_access().fences_size(), 0);
+}
+
+TEST_F(ClaimSuccessionTest, RepeatedAttachDoesNotTakeAnUnsharedVolume) {
+  claims_.set_shared(volume_.id(), true);
+  const WriterSession standby = open_writer("one:/a.sock");
+  const WriterSession primary = open_writer("two:/a.sock");
+  EXPECT_TRUE(attach_and_write(standby));
+  EXPECT_TRUE(attach_and_write(primary));
+  claims_.set_shared(volume_.id(), false);
+  EXPECT_TRUE(claims_.attach_writer(volume_, standby, {}));
+  ASSERT_TRUE(can_write(primary));
+  claims_.add_writer(volume_.id(), primary);
+  EXPECT_FALSE(can_write(standby));
+}
+
 }  // namespace
 }  // namespace pairstore

@@ -316,5 +316,19 @@ TEST_F(WriterIdentityTest, DeadProcessesForcedAttachIsRefusedOnceItsSuccessorHas
   EXPECT_EQ(write_sector(*successor), kReservationConflict);
 }
 
+TEST_F(WriterIdentityTest, ExitOfAClientKeepsTheClaimOfItsIdleSibling) {
+  auto sibling = connect_from_boot(1);
+  EXPECT_TRUE(attach_volume(*sibling));
+  const auto job = connect_from_boot(1);
+  EXPECT_TRUE(attach_volume(*job));
+  EXPECT_TRUE(detach_client(*job));
+  const auto other_host = connect_as(beta_);
+  for (int step = 0; step < 60; ++step) {
+    if (step == 30) sibling.reset();  // A crash after the exit keeps the claim too.
+    std::ignore = cluster_.run_task(sleep_briefly());
+    ASSERT_EQ(get_code(attach_volume(*other_host)), kReservationConflict);
+  }
+}
+
 }  // namespace
 }  // namespace pairstore
