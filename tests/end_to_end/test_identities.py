@@ -209,11 +209,19 @@ def test_exchanged_journals_are_refused(stopped):
     expect_intact_pool(stopped)
 
 
-def test_foreign_journal_is_not_replayed(stopped, foreign_directory):
+def test_foreign_journal_is_not_replayed(creator, stopped, foreign_directory):
+    def has_expected_state():
+        [pool] = stopped.get_pools("pair0-b")
+        # The mirror is stale if pair0-b noticed its partner's stop. Otherwise pair0-a may hold a
+        # newer write, and a journal of 0.1.0 has no identity that could show it to be foreign.
+        if creator.binary != stopped.binary and pool["mirror_state"] == "in_sync":
+            return pool["state"] == "offline" and "only pair0-a can rule out" in pool["reason"]
+        return pool["state"] == "online" and pool["current_owner"] == "pair0-b"
+
     paths = insert_files(stopped, foreign_directory, "pair0-a/journal")
     start_without_waiting(stopped)
     wait_for_status_text(stopped, f"{POOL} .*journal.*another installation")
-    stopped.wait_for_pools("pair0-b", state="online", current_owner="pair0-b")
+    wait_until(has_expected_state, "pair0-b serves its pool, unless it needs the replaced journal")
     restore_files(stopped, paths)
     expect_intact_pool(stopped)
 
