@@ -1,13 +1,15 @@
-# Test guests panicked at boot
+# Test guests panicked
 
-The test suite showed it. Two guests of one run of the system tests, and five of an earlier one, stopped during their boot on a
-busy machine. The two consoles that were read show `int3`, one of them in `sched_clock_cpu`.
+The test suite showed it. A few guests in each run of the system tests stopped with `Oops: int3`, during their boot or while they
+loaded a module.
 
-**Cause.** By inference: the kernel patches that function at the end of its boot, and QEMU's multi-threaded emulation keeps a
-stale translation of the temporary `int3` for another CPU.
+**Cause.** The kernel inserts a temporary `int3` while it patches its code, and the multi-threaded emulation of QEMU 7.2 keeps a
+stale translation of it for another CPU.
 
-**Fix.** A guest boots with `maxcpus=1`, and its first process starts the other CPUs.
+**Fix.** Guests run in Debian 13's QEMU 10. Booting with `maxcpus=1` was not enough, because modules patch code later. One thread
+for all CPUs also avoids the panic, but limits a guest to one core.
 
-**Test.** 32 of 32 boots succeeded afterwards, eight at a time at a load average of about 60. That is too few to prove the cause.
+**Test.** A guest toggles `kernel.sched_schedstats` for 40 s, while its other CPU switches between two processes. 4 of 4 guests
+panicked in QEMU 7.2, 0 of 4 in QEMU 7.2 with one thread, and 0 of 4 in QEMU 10.
 
-**Cost.** None.
+**Cost.** The first guest downloads QEMU, which takes 167 MiB below `build`.

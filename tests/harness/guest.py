@@ -1,6 +1,7 @@
 """A virtual machine that runs Debian's kernel, for tests of Linux's own block drivers."""
 
 import base64
+import shlex
 import socket
 import subprocess
 from pathlib import Path
@@ -8,9 +9,20 @@ from typing import Optional, Sequence
 
 from harness.cluster import COMMAND_TIMEOUT_SECONDS
 from harness.guest_kernel import LINUX_6_1, GuestKernel
+from harness.guest_packages import make_debian_13_command, unpack_debian_13_packages
 
 # The address at which a guest reaches 127.0.0.1 of QEMU's network namespace.
 HOST_ADDRESS = "10.0.2.2"
+
+
+def make_qemu_command() -> list[str]:
+    """Return the command of Debian 13's QEMU, which uses the installed firmware.
+
+    QEMU 7.2 keeps stale translations of the int3 that the kernel inserts while it patches its
+    code, so a guest with several CPUs sometimes panics.
+    """
+    directory = unpack_debian_13_packages("qemu", ["qemu-system-x86"])
+    return shlex.split(make_debian_13_command(directory, "bin/qemu-system-x86_64"))
 
 
 class Guest:
@@ -40,11 +52,11 @@ class Guest:
         self._channel, guest_channel = socket.socketpair()
         self._replies = self._channel.makefile("rb")
         command = [
-            *command_prefix, "qemu-system-x86_64", "-accel", "tcg", "-cpu", "Westmere",
+            *command_prefix, *make_qemu_command(), "-accel", "tcg", "-cpu", "Westmere",
             "-smp", "2", "-m", "1G", "-nodefaults", "-display", "none", "-no-reboot",
             "-kernel", str(kernel.image_path), "-initrd", str(initramfs_path),
             "-append", "console=ttyS0 panic=-1 mitigations=off no_timer_check cryptomgr.notests "
-            f"maxcpus=1 modules={kernel.directory} shares={':'.join(shares)}",
+            f"modules={kernel.directory} shares={':'.join(shares)}",
             "-serial", f"file:{self.console_path}",
             "-netdev", "user,id=network,ipv6=off",
             "-device", "virtio-net-pci,netdev=network,romfile=",

@@ -8,9 +8,6 @@ mount -t devtmpfs dev /dev
 mount -t proc proc /proc
 mount -t sysfs sys /sys
 for module in /boot/*; do insmod "$module"; done
-# The kernel boots with maxcpus=1. It patches its hottest code at the end of the boot, and QEMU can
-# keep a stale translation of the temporary int3 for another CPU, which then panics.
-for path in /sys/devices/system/cpu/cpu[1-9]*/online; do echo 1 >"$path"; done
 
 index=0
 for directory in $(echo "${shares:?}" | tr : ' '); do

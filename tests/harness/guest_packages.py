@@ -1,6 +1,7 @@
 """Debian packages for a Guest that must not be installed here, or cannot be."""
 
 import fcntl
+import shlex
 import shutil
 import subprocess
 import tempfile
@@ -41,10 +42,10 @@ def unpack_debian_13_packages(name: str, packages: Sequence[str]) -> Path:
 
 
 def make_debian_13_command(directory: Path, program: str) -> str:
-    """Return the command that runs a program in directory with the libraries beside it."""
+    """Return the command that runs directory/usr/program with the libraries beside it."""
     libraries = directory / "usr/lib/x86_64-linux-gnu"
-    return (f"{libraries}/ld-linux-x86-64.so.2 --library-path {libraries} "
-            f"{directory}/usr/sbin/{program}")
+    return shlex.join([f"{libraries}/ld-linux-x86-64.so.2", "--library-path", str(libraries),
+                       f"{directory}/usr/{program}"])
 
 
 def _unpack_once(name: str, download: Callable[[Path], None]) -> Path:

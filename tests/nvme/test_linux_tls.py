@@ -39,7 +39,7 @@ def start_tlshd(guest, package_directory):
     # Under emulation, the first handshake would spend its 10 s on modules and on entropy.
     guest.run("""modprobe --all tls gcm ctr aesni_intel ghash_clmulni_intel
                  head -c 1 /dev/random >/dev/null""")
-    guest.run(f"{make_debian_13_command(package_directory, 'tlshd')} --stderr "
+    guest.run(f"{make_debian_13_command(package_directory, 'sbin/tlshd')} --stderr "
               f"--config {package_directory}/etc/tlshd.conf >/dev/console 2>&1 &")
     wait_until(has_subscriber, "tlshd has joined its netlink group")
 
@@ -91,7 +91,7 @@ def test_nvme_cli_connects_with_the_exported_key(host, package_directory):
     host.create_volume("data")
     start_tlshd(guest, package_directory)
     guest.run(f"{BUILD_DIRECTORY}/pairstore nvme tls-key --config /run/host.toml --output /run/key")
-    nvme = make_debian_13_command(package_directory, "nvme")
+    nvme = make_debian_13_command(package_directory, "sbin/nvme")
     subsystem = host.cluster.run_json("nvme", "list")["subsystems"][0]
     guest.run(f"{nvme} check-tls-key --insert --identity 1 --subsysnqn {subsystem['nqn']} "
               "--keydata $(cat /run/key)")
