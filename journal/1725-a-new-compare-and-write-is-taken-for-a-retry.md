@@ -1,13 +1,18 @@
-# A new COMPARE AND WRITE is taken for a retry
+# A new COMPARE AND WRITE was taken for a retry
 
-A model that had not written the code found it. After a takeover or a new login, a command that equals the host's earlier
-successful one gets HARDWARE ERROR instead of MISCOMPARE while the sector differs. It is still open.
+A model that had not written the code found it.
 
-**Cause.** The record of a successful command outlasts the acknowledgement of its status, an orderly logout and a handover.
+**Symptom.** After a takeover or a new login, a command that equalled the host's earlier successful one got HARDWARE ERROR instead of MISCOMPARE.
 
-**Fix.** None yet. Those three events could drop the entry. The record stays meanwhile, because the false miscompare that it
-prevents is a wrong answer.
+**Cause.** The entry of a successful command outlasted the delivery of its status.
 
-**Test.** `tests/reproducers/iscsi/new_compare_and_write_gets_hardware_error.py`, which is expected to fail.
+**Fix.** A `DeliveredReplies` record removes it. An iSCSI host proves delivery with ExpStatSN, for which it gets a ping. NVMe has no such field, so
+the proof is TCP's acknowledgement and a later command of the association. After a handover, the former owner passes these proofs on in its
+heartbeats. A host's orderly departure removes all its entries.
 
-**Cost.** None.
+**Tests.** `new_compare_and_write_gets_hardware_error.py`, `AFormerOwnerForwardsTheAcknowledgementOfAStatus` and
+`AnEqualOperationIsARetryOnlyUntilTheCompletionIsDelivered`.
+
+**Cost.** One record for each acknowledgement.
+
+**Left.** If the owner crashes before it has the proof, one new, equal command still gets the error.

@@ -180,7 +180,14 @@ void PathTable::encode_local_paths() {
     *list.add_disconnected_paths() =
         encode_path(protocol, {.credential_id = credential_id, .client_id = client_id});
   }
-  encoded_paths_ = list.SerializeAsString();
+  encoded_paths_ = list.SerializeAsString() + encoded_delivery_reports_;
+}
+
+void PathTable::set_delivery_reports(const DeliveryReports& reports) {
+  std::string encoded_reports = encode_delivery_reports(reports);
+  if (encoded_reports == encoded_delivery_reports_) return;
+  encoded_delivery_reports_ = std::move(encoded_reports);
+  encode_local_paths();
 }
 
 void PathTable::add_local_paths() {
@@ -200,6 +207,8 @@ void PathTable::add_partner_paths() {
   partner_boots_.clear();
   const auto list = parse_message<proto::HostPathList>(view_as_bytes(encoded_partner_paths_));
   if (!list) return;
+  partner_delivery_reports_.assign(list->delivered_replies().begin(),
+                                   list->delivered_replies().end());
   for (const proto::HostPathList::Path& entry : list->paths()) {
     if (Client* client = add_partner_client(entry)) {
       client->paths.reaches_partner = true;

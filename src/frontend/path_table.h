@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "frontend/delivery_reports.h"
 #include "frontend/front_end.h"
 #include "protocol/host_paths.pb.h"
 #include "protocol/pair.pb.h"
@@ -55,6 +56,12 @@ class PathTable {
   [[nodiscard]] absl::btree_map<LoginKey, LoginMasks> list_logins(size_t controller_index) const;
   // Returns the clients that have reached only the partner so far, each of them once.
   std::vector<ClientKey> take_arrived_clients();
+
+  // The heartbeats carry reports to the partner.
+  void set_delivery_reports(const DeliveryReports& reports);
+  [[nodiscard]] const DeliveryReports& get_partner_delivery_reports() const {
+    return partner_delivery_reports_;
+  }
 
   // For PeerStatus.host_paths.
   [[nodiscard]] const std::string& get_encoded_paths() const { return encoded_paths_; }
@@ -121,6 +128,8 @@ class PathTable {
   absl::btree_set<std::pair<CredentialId, uint64_t>> partner_boots_;
   // A partner without the pool's state reports aliases. See proto::CredentialAliases.
   absl::btree_map<CredentialId, CredentialId> credentials_by_alias_;
+  DeliveryReports partner_delivery_reports_;
+  std::string encoded_delivery_reports_;
   std::string encoded_paths_;
   std::string encoded_partner_paths_;
   uint64_t partner_incarnation_ = 0;

@@ -93,6 +93,12 @@ class PoolPort {
   // Not while the pool sends a reply.
   virtual void deliver_events() = 0;
 
+  // True if the pool would refuse a repetition of this applied request as its possible retry. Call
+  // report_delivery() once its status has reached the host. See ComparisonHistory.
+  [[nodiscard]] virtual bool awaits_delivery(const SessionRequestId& id) const = 0;
+  // Also after a handover, but not while the pool sends a reply.
+  virtual void report_delivery(std::span<const SessionRequestId> ids) = 0;
+
   // Returns null while this controller has no current copy of the pool's state.
   [[nodiscard]] virtual const HostTable* find_hosts() const = 0;
 

@@ -97,13 +97,15 @@ void PoolSession::confirm_partner_path() {
 }
 
 void PoolSession::submit_request(HostRequest request, RequestPayload payload,
-                                 MemoryAccount* account, ReplyCallback on_reply) {
+                                 MemoryAccount* account, ReplyCallback on_reply,
+                                 TrackingCallback on_tracked_reply) {
   request.client_id = client_id_;
   // Nothing is resent, so the pool needs to keep no result, and no request waits for an older one.
   request.first_unanswered = request.sequence_number = next_sequence_number_++;
   PAIRSTORE_CHECK(validate_host_request(request, payload.get_bytes()));
   pending_requests_[request.sequence_number] = {.account = account,
-                                                .on_reply = std::move(on_reply)};
+                                                .on_reply = std::move(on_reply),
+                                                .on_tracked_reply = std::move(on_tracked_reply)};
   if (account != nullptr) account->add_request(get_request_bytes(request));
   if (get_channel(account).submit_request(request, std::move(payload)) && account != nullptr) {
     pending_requests_.at(request.sequence_number).is_limited = true;
@@ -113,7 +115,11 @@ void PoolSession::submit_request(HostRequest request, RequestPayload payload,
 
 void PoolSession::handle_reply(const HostRequest& request, const Result<ByteSpan>& result) {
   auto entry = pending_requests_.extract(request.sequence_number);
-  auto& [account, is_limited, on_reply] = entry.mapped();
+  auto& [account, is_limited, on_reply, on_tracked_reply] = entry.mapped();
+  if (const SessionRequestId id{request.client_id, request.sequence_number};
+      on_tracked_reply && options_.port.awaits_delivery(id)) {
+    on_tracked_reply(id);
+  }
   if (!result && (result.error().code == ErrorCode::kFenced ||
                   result.error().code == ErrorCode::kSessionExpired)) {
     options_.on_failure(result.error());

@@ -21,6 +21,9 @@ class PoolSession {
   // Must not submit a request or destroy the session.
   using ReplyCallback = Callback<const Result<ByteSpan>&>;
 
+  // Precedes the reply to a request for which PoolPort::awaits_delivery() is true.
+  using TrackingCallback = Callback<const SessionRequestId&>;
+
   struct Options {
     Clock& clock;
     PoolPort& port;
@@ -56,7 +59,7 @@ class PoolSession {
   [[nodiscard]] ClientId get_client_id() const { return client_id_; }
   // Fills in the request ID. The request counts in account until its reply, unless account is null.
   void submit_request(HostRequest request, RequestPayload payload, MemoryAccount* account,
-                      ReplyCallback on_reply);
+                      ReplyCallback on_reply, TrackingCallback on_tracked_reply = nullptr);
   // Answers every unanswered request with kNotOwner. Only destruction may follow.
   void abort_requests();
 
@@ -65,6 +68,7 @@ class PoolSession {
     MemoryAccount* account;
     bool is_limited = false;  // It has moved to the budget's limited share.
     ReplyCallback on_reply;
+    TrackingCallback on_tracked_reply;
   };
 
   std::unique_ptr<RequestChannel> open_channel();

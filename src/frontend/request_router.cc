@@ -141,6 +141,7 @@ RequestRouter::RequestRouter(Clock& clock, const PoolLocator& pool, size_t contr
         update_isolation();
         update_paths();
         record_logins();
+        exchange_delivery_reports();
         deliver_events();
       }) {}
 
@@ -179,6 +180,33 @@ void RequestRouter::record_logins() {
     server_->update_stock_logins(key.first, std::string(key.second), masks.login_mask,
                                  masks.logout_mask);
   }
+}
+
+void RequestRouter::report_delivery(std::span<const SessionRequestId> ids) {
+  add_delivery_reports(ids, delivery_reports_);
+  record_deliveries();
+}
+
+void RequestRouter::record_deliveries() {
+  while (is_serving() && !delivery_reports_.empty() &&
+         server_->try_record_delivery(delivery_reports_.front())) {
+    delivery_reports_.pop_front();
+  }
+}
+
+void RequestRouter::exchange_delivery_reports() {
+  record_deliveries();
+  for (const proto::DeliveredReplies& report : paths_.get_partner_delivery_reports()) {
+    if (!is_serving() || !server_->try_record_delivery(report)) break;
+  }
+  // The mirror shows what the owner has journaled.
+  std::erase_if(delivery_reports_, [this](const proto::DeliveredReplies& report) {
+    return state_ != nullptr &&
+           std::ranges::none_of(report.sequence_numbers(), [&](uint64_t number) {
+             return awaits_delivery({report.client_id(), number});
+           });
+  });
+  paths_.set_delivery_reports(delivery_reports_);
 }
 
 void RequestRouter::update_isolation() {

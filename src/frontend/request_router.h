@@ -64,6 +64,10 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
                                       VolumeId volume_id) const override;
   [[nodiscard]] bool has_registrations(VolumeId volume_id) const override;
   void deliver_events() override;
+  [[nodiscard]] bool awaits_delivery(const SessionRequestId& id) const override {
+    return state_ != nullptr && state_->get_comparisons().has_request(id);
+  }
+  void report_delivery(std::span<const SessionRequestId> ids) override;
   [[nodiscard]] bool has_partner_path(const HostPath& path) const override {
     return paths_.has_partner_path(path.credential_id, path.boot_id);
   }
@@ -88,6 +92,8 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   void publish_target_uuid();
   void update_isolation();
   void record_logins();
+  void record_deliveries();
+  void exchange_delivery_reports();
 
   const Clock& clock_;
   PoolLocator pool_;
@@ -106,6 +112,7 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   std::shared_ptr<const AccessView> access_view_;
   uint64_t access_view_version_ = 0;
   uint64_t delivered_event_count_ = 0;
+  DeliveryReports delivery_reports_;
   PathTable paths_;
   PeriodicTimer tick_timer_;
 };

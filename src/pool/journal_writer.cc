@@ -51,6 +51,7 @@ const char* find_fourth_level_feature(const proto::JournalCommand& command) {
   if (command.host_command().request_digest() != 0) return "request digests";
   if (needs_fourth_feature_level(command.host_command().move())) return "moves of version 4";
   if (command.has_applied_comparison()) return "applied comparisons";
+  if (command.has_delivered_replies()) return "delivered replies";
   if (command.has_stock_logins()) return "logins of stock hosts";
   return nullptr;
 }

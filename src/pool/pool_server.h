@@ -45,6 +45,9 @@ class PoolServer {
                            uint32_t login_mask, uint32_t logout_mask) {
     sessions_.update_stock_logins(credential_id, instance_name, login_mask, logout_mask);
   }
+  [[nodiscard]] bool try_record_delivery(const proto::DeliveredReplies& replies) {
+    return sessions_.try_record_delivery(replies);
+  }
 
   void request_checkpoint() { checkpointer_.request_checkpoint(); }
   // JournalRing::get_usable_bytes() has grown without a checkpoint.

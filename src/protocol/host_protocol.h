@@ -82,6 +82,13 @@ struct HostRequest {
 };
 static_assert(FixedLayout<HostRequest> && sizeof(HostRequest) == 48);
 
+struct SessionRequestId {
+  ClientId client_id;
+  uint64_t sequence_number;
+
+  auto operator<=>(const SessionRequestId&) const = default;
+};
+
 constexpr bool have_overlap(const HostRequest& first, const HostRequest& second) {
   return first.volume_id == second.volume_id && first.offset < second.offset + second.length &&
          second.offset < first.offset + first.length;

@@ -81,6 +81,10 @@ class Stream {
   // caller bounds the queue through get_queued_bytes().
   virtual void send(std::span<const ByteSpan> parts) = 0;
   [[nodiscard]] virtual size_t get_queued_bytes() const = 0;
+  // At least the number of sent bytes that the peer's kernel has not acknowledged, if it is known.
+  [[nodiscard]] virtual std::optional<size_t> find_unacknowledged_bytes() const {
+    return std::nullopt;
+  }
   virtual void set_reading_paused(bool is_paused) = 0;
   // True as soon as the peer of a plaintext Unix socket has closed it, although its input and the
   // call of handle_close() may still be pending. Other streams may always return false.

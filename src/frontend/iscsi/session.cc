@@ -115,7 +115,7 @@ void Session::handle_tick(Duration interval) {
       !std::exchange(has_requested_scan_, true)) {
     request_scan();
   }
-  if (connection_.has_been_silent(kPingInterval)) send_ping();
+  if (connection_.has_been_silent(kPingInterval) || !undelivered_replies_.empty()) send_ping();
   if (connection_.has_been_silent(kSilenceTimeout)) connection_.close("the host does not answer");
 }
 
@@ -271,11 +271,21 @@ void Session::release_request(bool is_immediate) {
 }
 
 void Session::discard_command(const scsi::Command& command) {
+  tracked_requests_.erase(command.tag);
   release_request((command.transport_flags & kImmediateCommandFlag) != 0);
 }
 
 void Session::send_response(const scsi::Command& command, const scsi::Response& response,
                             uint64_t transfer_size) {
+  // After any other status, the host can repeat a command of which a part has been applied.
+  if (const auto entry = tracked_requests_.find(command.tag);
+      entry != tracked_requests_.end() &&
+      (response.status == scsi::StatusCode::kGood ||
+       response.sense_code == scsi::SenseCode::kInternalFailure)) {
+    for (const SessionRequestId& id : entry->second) {
+      undelivered_replies_.emplace_back(connection_.get_next_status_number(), id);
+    }
+  }
   discard_command(command);
   if (!status_probe_) {
     status_probe_ = {connection_.get_next_status_number(), host_.guard.get_time()};
@@ -325,7 +335,7 @@ void Session::send_data_in(const Header& status_header, ByteSpan data) {
 
 bool Session::can_submit() const { return !connection_.is_closed() && host_.can_submit(); }
 
-void Session::submit_request(const HostRequest& request, ByteSpan payload,
+void Session::submit_request(uint32_t task_tag, const HostRequest& request, ByteSpan payload,
                              PoolSession::ReplyCallback on_reply) {
   if (!can_start(request)) {
     on_reply(make_error(ErrorCode::kNotOwner, "the host has no pool session"));
@@ -337,16 +347,16 @@ void Session::submit_request(const HostRequest& request, ByteSpan payload,
     write = host_.guard.require_confirmation(path_, request);
   }
   if (!write || host_.guard.can_start(*write)) {
-    start_request(request, payload, std::move(on_reply));
+    start_request(task_tag, request, payload, std::move(on_reply));
     return;
   }
   get_account().add_transfer(get_request_bytes(request));
-  host_.guard.hold_write(*write, [this, request, data = copy_bytes(payload),
+  host_.guard.hold_write(*write, [this, task_tag, request, data = copy_bytes(payload),
                                   on_reply = std::move(on_reply)](Status status) mutable {
     if (status && !can_start(request))
       status = make_error(ErrorCode::kNotOwner, "the session has ended");
     if (status) {
-      start_request(request, std::move(data), std::move(on_reply));
+      start_request(task_tag, request, std::move(data), std::move(on_reply));
     } else {
       on_reply(forward_error(status));
     }
@@ -360,7 +370,7 @@ bool Session::can_start(const HostRequest& request) const {
                           connection_.get_portal().port.is_partner_serving());
 }
 
-void Session::start_request(const HostRequest& request, RequestPayload payload,
+void Session::start_request(uint32_t task_tag, const HostRequest& request, RequestPayload payload,
                             PoolSession::ReplyCallback on_reply) {
   if (is_block_change(request.opcode)) {
     auto end_write = [this, write = path_.begin_write(request),
@@ -372,7 +382,10 @@ void Session::start_request(const HostRequest& request, RequestPayload payload,
   }
   if (can_submit()) {
     host_.pool_session->submit_request(request, std::move(payload), &get_account(),
-                                       std::move(on_reply));
+                                       std::move(on_reply),
+                                       [this, task_tag](const SessionRequestId& id) {
+                                         tracked_requests_[task_tag].push_back(id);
+                                       });
     return;
   }
   auto command = parse_message<proto::PersistentReservationCommand>(payload.get_bytes()).value();
@@ -423,6 +436,13 @@ void Session::handle_ping_reply(uint32_t transfer_tag) {
 }
 
 void Session::handle_acknowledgement(uint32_t status_number) {
+  std::vector<SessionRequestId> delivered_ids;
+  while (!undelivered_replies_.empty() &&
+         is_before(undelivered_replies_.front().first, status_number)) {
+    delivered_ids.push_back(undelivered_replies_.front().second);
+    undelivered_replies_.pop_front();
+  }
+  if (!delivered_ids.empty()) connection_.get_portal().port.report_delivery(delivered_ids);
   if (!status_probe_ || !is_before(status_probe_->number, status_number)) return;
   path_.confirm(status_probe_->time);
   status_probe_.reset();

@@ -55,7 +55,7 @@ class Session final : private TaskHandler, private scsi::Transport {
     return transfers_.list_commands();
   }
   [[nodiscard]] bool can_submit() const override;
-  void submit_request(const HostRequest& request, ByteSpan payload,
+  void submit_request(uint32_t task_tag, const HostRequest& request, ByteSpan payload,
                       PoolSession::ReplyCallback on_reply) override;
   void cancel_requests() override;
   MemoryAccount& get_account() override { return connection_.get_account(); }
@@ -80,7 +80,7 @@ class Session final : private TaskHandler, private scsi::Transport {
   void send_ping();
   // True if start_request() can send the request to the pool, here or on the partner.
   [[nodiscard]] bool can_start(const HostRequest& request) const;
-  void start_request(const HostRequest& request, RequestPayload payload,
+  void start_request(uint32_t task_tag, const HostRequest& request, RequestPayload payload,
                      PoolSession::ReplyCallback on_reply);
   void relay_request(HostOpcode opcode, ByteSpan payload, PoolSession::ReplyCallback on_reply);
 
@@ -93,6 +93,10 @@ class Session final : private TaskHandler, private scsi::Transport {
   WriteTransfers transfers_;
   LateWriteGuard::Path path_;
   std::list<std::optional<PartnerRequest>> partner_requests_;
+  // The requests for PoolPort::report_delivery(): by task tag until their command has a status, and
+  // then with its StatSN.
+  absl::flat_hash_map<uint32_t, std::vector<SessionRequestId>> tracked_requests_;
+  std::deque<std::pair<uint32_t, SessionRequestId>> undelivered_replies_;
   std::optional<Probe> status_probe_;
   std::optional<Probe> ping_probe_;
   InactivityTimer age_;

@@ -76,6 +76,7 @@ void Association::attach_queue(Queue& queue) {
   }
   queue.connection->allow_io_transfers();
   io_queues_[queue_id] = &queue;
+  queue.write_state = write_history_.add_queue();
   update_session();
   queue.connection->set_reading_paused(must_pause_io());
 }
@@ -95,8 +96,21 @@ void Association::close_io_queues() {
   while (!io_queues_.empty()) close_io_queue(*io_queues_.begin()->second);
 }
 
-void Association::handle_command(Queue& queue, const Command& command, ByteSpan data) {
+// NVMe has no acknowledgement of a completion. But a host that still uses the association processes
+// those that its kernel has received.
+void Association::record_host_activity() {
   inactivity_.record_activity();
+  if (tracking_queue_ids_.empty()) return;
+  std::vector<SessionRequestId> ids;
+  std::erase_if(tracking_queue_ids_, [&](uint16_t queue_id) {
+    const auto entry = io_queues_.find(queue_id);
+    return entry == io_queues_.end() || !entry->second->connection->take_delivered_replies(ids);
+  });
+  subsystem_.port.report_delivery(ids);
+}
+
+void Association::handle_command(Queue& queue, const Command& command, ByteSpan data) {
+  record_host_activity();
   if (&queue == &admin_queue_) {
     handle_admin_command(command);
   } else {
@@ -136,6 +150,10 @@ void Association::handle_io_command(Queue& queue, const Command& command, ByteSp
     queue.connection->send_response(command.id, check_empty_command(command));
     return;
   }
+  if (!write_history_.admit_command(queue.write_state, *requests, data)) {
+    complete_io_command(queue, command, StatusCode::kInternalPathError, {});
+    return;
+  }
   const auto batch = requests->size() > 1 ? std::make_shared<Batch>(requests->size()) : nullptr;
   const auto on_reply = [this, &queue, batch, command](const Result<ByteSpan>& result) {
     StatusCode status = result ? StatusCode::kSuccess : translate_error(command, result.error());
@@ -147,8 +165,8 @@ void Association::handle_io_command(Queue& queue, const Command& command, ByteSp
     complete_io_command(queue, command, status, result.value_or(ByteSpan()));
   };
   for (const HostRequest& request : *requests) {
-    submit_request(queue, request, request.opcode == HostOpcode::kWrite ? data : ByteSpan(),
-                   on_reply);
+    submit_request(queue, command, request,
+                   request.opcode == HostOpcode::kWrite ? data : ByteSpan(), on_reply);
   }
 }
 
@@ -159,7 +177,7 @@ void Association::handle_compare(Queue& queue, const Command& command, ByteSpan 
     return;
   }
   // A digest replaces the data, which would have to stay in the memory budget.
-  submit_request(queue, *request, {},
+  submit_request(queue, command, *request, {},
                  [this, &queue, command,
                   expected = compute_data_digest(data)](const Result<ByteSpan>& result) {
                    StatusCode status =
@@ -172,7 +190,7 @@ void Association::handle_compare(Queue& queue, const Command& command, ByteSpan 
 
 void Association::handle_fused_commands(Queue& queue, const Command& compare, const Command& write,
                                         ByteSpan data) {
-  inactivity_.record_activity();
+  record_host_activity();
   const auto complete_both = [this, &queue, compare, write](StatusCode status) {
     complete_io_command(queue, compare, status, {});
     // A host retries a fused operation only as a whole.
@@ -184,13 +202,18 @@ void Association::handle_fused_commands(Queue& queue, const Command& compare, co
     complete_both(session_ ? request.error() : StatusCode::kAnaInaccessible);
     return;
   }
-  submit_request(queue, *request, data, [complete_both, compare](const Result<ByteSpan>& result) {
-    if (result) {
-      complete_both(result->empty() ? StatusCode::kSuccess : StatusCode::kCompareFailure);
-    } else {
-      complete_both(translate_error(compare, result.error()));
-    }
-  });
+  if (!write_history_.admit_command(queue.write_state, std::array{*request}, data)) {
+    complete_both(StatusCode::kInternalPathError);
+    return;
+  }
+  submit_request(
+      queue, write, *request, data, [complete_both, compare](const Result<ByteSpan>& result) {
+        if (result) {
+          complete_both(result->empty() ? StatusCode::kSuccess : StatusCode::kCompareFailure);
+        } else {
+          complete_both(translate_error(compare, result.error()));
+        }
+      });
 }
 
 void Association::handle_reservation_command(Queue& queue, const Command& command, ByteSpan data) {
@@ -213,18 +236,22 @@ void Association::handle_reservation_command(Queue& queue, const Command& comman
                         result ? StatusCode::kSuccess : translate_error(command, result.error()),
                         report);
   };
-  submit_request(queue,
+  submit_request(queue, command,
                  {.volume_id = command.namespace_id,
                   .opcode = is_report ? HostOpcode::kReadPersistentReservation
                                       : HostOpcode::kChangePersistentReservation},
                  view_as_bytes(message->SerializeAsString()), std::move(on_reply));
 }
 
-void Association::submit_request(Queue& queue, HostRequest request, ByteSpan payload,
-                                 PoolSession::ReplyCallback on_reply) {
+void Association::submit_request(Queue& queue, const Command& command, HostRequest request,
+                                 ByteSpan payload, PoolSession::ReplyCallback on_reply) {
   request.flags = kNvmeInitiatorId;
   request.volume_id = get_volume_id(request.volume_id, subsystem_.id_offset);
-  session_->submit_request(request, payload, &queue.connection->get_account(), std::move(on_reply));
+  session_->submit_request(request, payload, &queue.connection->get_account(), std::move(on_reply),
+                           [this, &queue, command_id = command.id](const SessionRequestId& id) {
+                             queue.connection->track_request(command_id, id);
+                             tracking_queue_ids_.insert(queue.connection->get_queue_id());
+                           });
 }
 
 StatusCode Association::check_empty_command(const Command& command) const {

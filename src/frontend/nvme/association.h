@@ -2,6 +2,7 @@
 
 #include "frontend/nvme/admin_queue.h"
 #include "frontend/nvme/authenticator.h"
+#include "frontend/nvme/write_history.h"
 #include "frontend/pool_session.h"
 #include "runtime/periodic_timer.h"
 
@@ -19,6 +20,7 @@ struct Queue {
   // The queue has authenticated, and it now ends together with its association.
   bool is_attached = false;
   std::vector<uint16_t> redirected_command_ids;  // They have not been completed yet.
+  WriteHistory::QueueState write_state;
 
   [[nodiscard]] bool is_encrypted() const {
     return connection->get_tls_credential_id().has_value();
@@ -122,8 +124,10 @@ class Association {
   void handle_compare(Queue& queue, const Command& command, ByteSpan data);
   void handle_reservation_command(Queue& queue, const Command& command, ByteSpan data);
   // request.volume_id is an NSID.
-  void submit_request(Queue& queue, HostRequest request, ByteSpan payload,
+  void submit_request(Queue& queue, const Command& command, HostRequest request, ByteSpan payload,
                       PoolSession::ReplyCallback on_reply);
+  // Call at the arrival of each command.
+  void record_host_activity();
   // Returns the status of a command that needs no request.
   [[nodiscard]] StatusCode check_empty_command(const Command& command) const;
   // False if the namespace's reservation excludes the host.
@@ -149,7 +153,9 @@ class Association {
   HostStatistics& statistics_;
   Queue& admin_queue_;
   AdminQueue admin_;
-  std::map<uint16_t, Queue*> io_queues_;  // By queue ID.
+  std::map<uint16_t, Queue*> io_queues_;   // By queue ID.
+  std::set<uint16_t> tracking_queue_ids_;  // See QueueConnection::track_request().
+  WriteHistory write_history_;
   std::unique_ptr<PoolSession> session_;
   std::unique_ptr<Timer> redirection_timer_;
   InactivityTimer inactivity_;

@@ -61,6 +61,24 @@ void QueueConnection::send_response(uint16_t command_id, StatusCode status, Byte
                               .command_id = command_id,
                               .status = static_cast<uint16_t>(std::to_underlying(status) << 1U)};
   send_pdu(*stream_, {.type = PduType::kResponse, .header = view_struct_bytes(entry)}, digests_);
+  response_bytes_ += sizeof(CommonHeader) + sizeof(entry) + data.size();
+  const auto tracked = tracked_requests_.extract(command_id);
+  if (tracked.empty() || (status != StatusCode::kSuccess && !is_final_error(status))) return;
+  for (const SessionRequestId& id : tracked.mapped()) {
+    undelivered_replies_.emplace_back(response_bytes_, id);
+  }
+}
+
+bool QueueConnection::take_delivered_replies(std::vector<SessionRequestId>& ids) {
+  if (!undelivered_replies_.empty()) {
+    const size_t unacknowledged_bytes = stream_->find_unacknowledged_bytes().value_or(SIZE_MAX);
+    std::erase_if(undelivered_replies_, [&](const auto& reply) {
+      if (response_bytes_ - reply.first < unacknowledged_bytes) return false;
+      ids.push_back(reply.second);
+      return true;
+    });
+  }
+  return !undelivered_replies_.empty() || !tracked_requests_.empty();
 }
 
 void QueueConnection::abort_incomplete_writes(uint32_t namespace_id) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "frontend/memory_budget.h"
 #include "frontend/nvme/fused_commands.h"
@@ -34,6 +35,12 @@ class QueueConnection final : private StreamHandler {
   // Call once for each delivered command. Outside on_command, update the account afterwards.
   void send_response(uint16_t command_id, StatusCode status, ByteSpan data = {},
                      uint64_t result = 0);
+  // The command's response will be the status of this request. See PoolPort::awaits_delivery().
+  void track_request(uint16_t command_id, const SessionRequestId& id) {
+    tracked_requests_[command_id].push_back(id);
+  }
+  // Moves the requests whose responses TCP has delivered to ids. Returns false if none remains.
+  bool take_delivered_replies(std::vector<SessionRequestId>& ids);
   // In place of send_response(), for a command that a reset has aborted.
   void discard_command() { ++completed_count_; }
   // The namespace's writes that still lack data fail with kReservationConflict once it has arrived.
@@ -96,6 +103,9 @@ class QueueConnection final : private StreamHandler {
   uint64_t completed_count_ = 0;
   std::deque<Transfer> waiting_transfers_;  // Their data has not been requested yet.
   std::vector<Transfer> transfers_;
+  uint64_t response_bytes_ = 0;  // Counts only a part of what has been sent.
+  std::map<uint16_t, std::vector<SessionRequestId>> tracked_requests_;  // By command ID.
+  std::vector<std::pair<uint64_t /*response_bytes_*/, SessionRequestId>> undelivered_replies_;
   FusedCommands fused_commands_;
   size_t range_count_ = 0;              // Of the Dataset Management commands since the last yield.
   std::unique_ptr<Timer> yield_timer_;  // Reading is paused while it is pending.

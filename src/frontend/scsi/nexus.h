@@ -30,7 +30,7 @@ class Transport {
   [[nodiscard]] virtual bool can_submit() const = 0;
   // As PoolSession::submit_request(). Fails with kNotOwner unless can_submit(), but relays the
   // requests of persistent reservations to the owner.
-  virtual void submit_request(const HostRequest& request, ByteSpan payload,
+  virtual void submit_request(uint32_t task_tag, const HostRequest& request, ByteSpan payload,
                               PoolSession::ReplyCallback on_reply) = 0;
   // The requests that have not started fail with kCancelled.
   virtual void cancel_requests() = 0;

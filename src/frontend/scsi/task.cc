@@ -26,7 +26,8 @@ void Task::complete_after_confirmation(const DataBuilder& data, uint64_t allocat
   const ByteSpan bytes = data.get_bytes();
   retain_data(copy_bytes(bytes.first(std::min<uint64_t>(bytes.size(), allocation_length))));
   nexus_.transport_.submit_request(
-      {.opcode = HostOpcode::kConfirmState}, {}, [this](const Result<ByteSpan>& result) {
+      command_.tag, {.opcode = HostOpcode::kConfirmState}, {},
+      [this](const Result<ByteSpan>& result) {
         // A nexus outlasts only an epoch that ends in a handover, which commits the whole journal.
         const bool is_confirmed = result || result.error().code == ErrorCode::kNotOwner;
         complete(is_confirmed ? Response{.data = data_} : translate_error(result.error()));
@@ -35,7 +36,7 @@ void Task::complete_after_confirmation(const DataBuilder& data, uint64_t allocat
 
 void Task::submit_request(HostRequest request, ByteSpan payload) {
   nexus_.transport_.submit_request(
-      address_request(request), payload, [this](const Result<ByteSpan>& result) {
+      command_.tag, address_request(request), payload, [this](const Result<ByteSpan>& result) {
         result ? complete({.data = *result}) : handle_error(result.error());
       });
 }
@@ -62,7 +63,8 @@ void Task::submit_fallible_step(HostRequest request, ByteSpan payload,
                            on_result(reply ? Result<ByteSpan>(*reply) : forward_error(reply));
                          });
   };
-  nexus_.transport_.submit_request(address_request(request), payload, std::move(on_reply));
+  nexus_.transport_.submit_request(command_.tag, address_request(request), payload,
+                                   std::move(on_reply));
 }
 
 HostRequest Task::address_request(HostRequest request) const {

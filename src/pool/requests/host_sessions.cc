@@ -138,6 +138,18 @@ void HostSessions::update_stock_logins(CredentialId credential_id, const std::st
   PAIRSTORE_CHECK(writer_.append_command({}, command));
 }
 
+bool HostSessions::try_record_delivery(const proto::DeliveredReplies& replies) {
+  proto::JournalCommand command;
+  for (const uint64_t sequence_number : replies.sequence_numbers()) {
+    if (!state_.get_comparisons().has_request({replies.client_id(), sequence_number})) continue;
+    command.mutable_delivered_replies()->set_client_id(replies.client_id());
+    command.mutable_delivered_replies()->add_sequence_numbers(sequence_number);
+  }
+  if (!command.has_delivered_replies()) return true;
+  if (is_paused_ || !writer_.has_space(2 * command.ByteSizeLong())) return false;
+  return writer_.append_command({}, command).has_value();
+}
+
 void HostSessions::expire_inactive_sessions() {
   bindings_.remove_ended_sessions();
   const auto client_ids = sessions_.list_inactive_sessions(

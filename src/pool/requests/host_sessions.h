@@ -24,6 +24,8 @@ class HostSessions {
   // Journals a change of proto::StockLogins. Does nothing while that is impossible, so repeat it.
   void update_stock_logins(CredentialId credential_id, const std::string& instance_name,
                            uint32_t login_mask, uint32_t logout_mask);
+  // Journals replies. Returns false while that is impossible.
+  [[nodiscard]] bool try_record_delivery(const proto::DeliveredReplies& replies);
   // While paused, no session expires.
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }

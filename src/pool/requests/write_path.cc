@@ -109,8 +109,15 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context, Byte
     if (const auto result = compare_range(context, **volume, payload)) {
       return *result;
     }
-    payload = payload.last(request.length);
   }
+  std::optional<proto::AppliedComparison> comparison;
+  if (volume && is_tracked(context)) {
+    comparison = describe_comparison(context, **volume, payload);
+    if (try_refuse_retry(context, *comparison, /*is_miscompare=*/false)) {
+      return AdmissionResult::kAdmitted;
+    }
+  }
+  if (request.opcode == HostOpcode::kCompareAndWrite) payload = payload.last(request.length);
   RecordHeader header = make_record_header(
       state_, request, has_write_data(request.opcode) ? RecordType::kWrite : RecordType::kZero);
   header.volume_id = request.volume_id;
@@ -122,6 +129,7 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context, Byte
     return AdmissionResult::kAdmitted;
   }
   if (*space != AdmissionResult::kAdmitted) return *space;
+  if (comparison) append_comparison(*comparison);
   if (access.get_claims().is_new_writer(request.volume_id, request.client_id)) {
     audit_change(context, fmt::format("attach {} by writing", (*volume)->name()));
   }
@@ -141,28 +149,10 @@ std::optional<AdmissionResult> WritePath::compare_range(const RequestContext& co
                                                         const Volume& volume, ByteSpan payload) {
   auto outcome = comparisons_.compare_range(context, volume, payload.first(context.request.length));
   if (!outcome) return AdmissionResult::kFlowMustWait;
-  proto::JournalCommand command;
-  *command.mutable_applied_comparison() = describe_comparison(context, volume, payload);
-  const proto::AppliedComparison& comparison = command.applied_comparison();
-  const proto::AppliedComparison* original = state_.get_comparisons().find_equal(comparison);
-  const bool is_of_session = original != nullptr && original->client_id() == comparison.client_id();
-  if (*outcome && !**outcome) {
-    // The request returns here if it must wait for space.
-    const bool is_recorded =
-        is_of_session && original->sequence_number() == comparison.sequence_number();
-    if (!is_recorded && writer_.has_feature_level(kFourthFeatureLevel)) {
-      PAIRSTORE_CHECK(writer_.append_command({}, command));
-      if (!has_journal_space(context, payload)) {
-        return AdmissionResult::kPoolMustWait;
-      }
-    }
-    return std::nullopt;
-  }
-  if (*outcome && original != nullptr && !is_of_session) {
-    outcome = make_error(ErrorCode::kAlreadyExists,
-                         "session {} has applied an equal compare-and-write at offset {}, so this "
-                         "one may be its retry",
-                         original->client_id(), comparison.offset());
+  if (*outcome && !**outcome) return std::nullopt;
+  if (*outcome && try_refuse_retry(context, describe_comparison(context, volume, payload),
+                                   /*is_miscompare=*/true)) {
+    return AdmissionResult::kAdmitted;
   }
   comparisons_.unlock_range(context);
   replies_.send_read_reply(
@@ -171,19 +161,51 @@ std::optional<AdmissionResult> WritePath::compare_range(const RequestContext& co
   return AdmissionResult::kAdmitted;
 }
 
+bool WritePath::is_tracked(const RequestContext& context) const {
+  const HostRequest& request = context.request;
+  return context.is_from_stock_host && is_block_change(request.opcode) &&
+         writer_.has_feature_level(kFourthFeatureLevel) &&
+         (request.opcode == HostOpcode::kCompareAndWrite ||
+          state_.get_access().get_claims().is_shared(request.volume_id));
+}
+
+void WritePath::append_comparison(const proto::AppliedComparison& comparison) {
+  proto::JournalCommand command;
+  *command.mutable_applied_comparison() = comparison;
+  PAIRSTORE_CHECK(writer_.append_command({}, command));
+}
+
+bool WritePath::try_refuse_retry(const RequestContext& context, proto::AppliedComparison comparison,
+                                 bool is_miscompare) {
+  const proto::AppliedComparison* original = state_.get_comparisons().find_equal(comparison);
+  if (original == nullptr || (!is_miscompare && !original->is_overwritten())) return false;
+  // The refusal replaces the original's entry, because its reply can be lost too.
+  comparison.set_is_overwritten(true);
+  append_comparison(comparison);
+  acknowledge_after_commit(
+      context, make_error(ErrorCode::kAlreadyExists,
+                          "the host may have missed the reply to an equal request at offset {}, so "
+                          "this one may be its retry",
+                          comparison.offset()));
+  return true;
+}
+
 proto::AppliedComparison WritePath::describe_comparison(const RequestContext& context,
                                                         const Volume& volume,
                                                         ByteSpan payload) const {
   const HostRequest& request = context.request;
   // The journal of an encrypted pool must not have a digest of plaintext.
   Bytes ciphertext(payload.size());
-  cipher_.encrypt_sectors(volume.lineage_id(), request.offset, payload, ciphertext);
+  if (!payload.empty()) {
+    cipher_.encrypt_sectors(volume.lineage_id(), request.offset, payload, ciphertext);
+  }
   const Bytes digest = compute_hmac_sha256("compare and write", ciphertext);
   ByteSpan digest_bytes = digest;
   proto::AppliedComparison comparison;
   comparison.set_credential_id(context.credential_id);
   comparison.set_volume_id(request.volume_id);
   comparison.set_offset(request.offset);
+  comparison.set_length(request.length);
   comparison.set_digest(consume_struct<uint64_t>(digest_bytes).value());
   comparison.set_client_id(request.client_id);
   comparison.set_sequence_number(
@@ -286,6 +308,10 @@ bool WritePath::has_journal_space(const RequestContext& context, ByteSpan payloa
   // A record before a command can move the command's record past the end of the ring.
   if (opcode == HostOpcode::kChangePersistentReservation) {
     return writer_.has_space(2 * (payload.size() + PersistentReservationHandler::kMaxSenderSize));
+  }
+  if (is_tracked(context)) {
+    constexpr uint64_t kMaxComparisonBytes = kKiB;  // With its result and a boundary.
+    return writer_.has_space(payload.size() + kMaxComparisonBytes);
   }
   return writer_.has_space(has_write_data(opcode) ? payload.size() : 2 * payload.size(),
                            is_for_deletion(context, payload));

@@ -48,6 +48,12 @@ class WritePath {
   // Returns a result unless the range of the kCompareAndWrite has expected_data.
   std::optional<AdmissionResult> compare_range(const RequestContext& context, const Volume& volume,
                                                ByteSpan payload);
+  // True if the request gets an entry in the ComparisonHistory when it is applied.
+  [[nodiscard]] bool is_tracked(const RequestContext& context) const;
+  // Refuses a request that may be the retry of an applied one, if repeating that would be visible.
+  bool try_refuse_retry(const RequestContext& context, proto::AppliedComparison comparison,
+                        bool is_miscompare);
+  void append_comparison(const proto::AppliedComparison& comparison);
   [[nodiscard]] proto::AppliedComparison describe_comparison(const RequestContext& context,
                                                              const Volume& volume,
                                                              ByteSpan payload) const;

@@ -5,9 +5,9 @@
 namespace pairstore {
 
 void ComparisonHistory::load(const proto::PoolMetadata& metadata) {
-  comparisons_.clear();
+  *this = {};
   for (const proto::AppliedComparison& comparison : metadata.applied_comparisons()) {
-    comparisons_[get_key(comparison)] = comparison;
+    add_comparison(comparison);
   }
 }
 
@@ -20,40 +20,66 @@ void ComparisonHistory::save(proto::PoolMetadata& metadata) const {
 const proto::AppliedComparison* ComparisonHistory::find_equal(
     const proto::AppliedComparison& comparison) const {
   const auto entry = comparisons_.find(get_key(comparison));
-  return entry != comparisons_.end() && entry->second.digest() == comparison.digest()
+  return entry != comparisons_.end() && entry->second.digest() == comparison.digest() &&
+                 entry->second.length() == comparison.length()
              ? &entry->second
              : nullptr;
 }
 
 void ComparisonHistory::add_comparison(const proto::AppliedComparison& comparison) {
-  comparisons_[get_key(comparison)] = comparison;
-  const CredentialId credential_id = comparison.credential_id();
-  const auto first = comparisons_.lower_bound({credential_id, 0, 0});
-  const auto last = comparisons_.upper_bound({credential_id, UINT32_MAX, UINT64_MAX});
-  if (std::cmp_less_equal(std::distance(first, last), kMaxCountPerHost)) return;
-  const auto get_order = [](const auto& entry) {
-    return std::pair(entry.second.client_id(), entry.second.sequence_number());
-  };
-  comparisons_.erase(std::min_element(first, last, [&](const auto& left, const auto& right) {
-    return get_order(left) < get_order(right);
-  }));
+  const Key key = get_key(comparison);
+  if (const auto former = comparisons_.find(key); former != comparisons_.end()) {
+    remove_request(get_request_id(former->second));
+  }
+  remove_request(get_request_id(comparison));
+  comparisons_[key] = comparison;
+  keys_by_request_[get_request_id(comparison)] = key;
+  max_length_ = std::max<uint64_t>(max_length_, comparison.length());
+  if (++counts_by_host_[comparison.credential_id()] <= kMaxCountPerHost) return;
+  const auto oldest = std::ranges::find_if(keys_by_request_, [&](const auto& entry) {
+    return std::get<2>(entry.second) == comparison.credential_id();
+  });
+  remove_request(SessionRequestId(oldest->first));
 }
 
 bool ComparisonHistory::record_write(CredentialId credential_id, const RecordHeader& header) {
-  const size_t former_count = comparisons_.size();
-  const Key end_key{credential_id, header.volume_id, header.volume_offset + header.length};
-  auto entry = comparisons_.lower_bound({credential_id, header.volume_id, header.volume_offset});
+  const uint64_t offset = header.volume_offset;
+  const Key end_key{header.volume_id, offset + header.length, 0};
+  auto entry =
+      comparisons_.lower_bound({header.volume_id, offset - std::min(offset, max_length_), 0});
+  bool has_changed = false;
   while (entry != comparisons_.end() && entry->first < end_key) {
-    const bool is_own_write = entry->second.client_id() == header.client_id &&
-                              entry->second.sequence_number() == header.sequence_number;
-    entry = is_own_write ? std::next(entry) : comparisons_.erase(entry);
+    proto::AppliedComparison& comparison = (entry++)->second;
+    const SessionRequestId id = get_request_id(comparison);
+    if (comparison.offset() + comparison.length() <= offset ||
+        id == SessionRequestId{header.client_id, header.sequence_number}) {
+      continue;
+    }
+    has_changed = true;
+    if (comparison.credential_id() != credential_id) {
+      comparison.set_is_overwritten(true);
+    } else if (comparison.offset() >= offset) {
+      remove_request(id);
+    }
   }
-  return comparisons_.size() < former_count;
+  return has_changed;
+}
+
+void ComparisonHistory::remove_request(const SessionRequestId& id) {
+  const auto entry = keys_by_request_.extract(id);
+  if (entry.empty()) return;
+  const auto count = counts_by_host_.find(std::get<2>(entry.mapped()));
+  if (--count->second == 0) counts_by_host_.erase(count);
+  comparisons_.erase(entry.mapped());
+  if (comparisons_.empty()) max_length_ = 0;
 }
 
 void ComparisonHistory::remove_comparisons(
     absl::FunctionRef<bool(const proto::AppliedComparison&)> is_obsolete) {
-  absl::erase_if(comparisons_, [&](const auto& entry) { return is_obsolete(entry.second); });
+  for (auto entry = comparisons_.begin(); entry != comparisons_.end();) {
+    const proto::AppliedComparison& comparison = (entry++)->second;
+    if (is_obsolete(comparison)) remove_request(get_request_id(comparison));
+  }
 }
 
 }  // namespace pairstore

@@ -210,6 +210,11 @@ Status PoolState::apply_command(const JournalRecord& record) {
     case proto::JournalCommand::kAppliedComparison:
       comparisons_.add_comparison(command->applied_comparison());
       return {};
+    case proto::JournalCommand::kDeliveredReplies:
+      for (const uint64_t sequence_number : command->delivered_replies().sequence_numbers()) {
+        comparisons_.remove_request({command->delivered_replies().client_id(), sequence_number});
+      }
+      return {};
     case proto::JournalCommand::kStockLogins:
       exports_.get_pinned_hosts().set_login_mask(command->stock_logins());
       release_retired_luns(command->stock_logins().host_name());
@@ -270,6 +275,9 @@ Status PoolState::apply_host_command(const proto::Command& command, const Record
       if (command.close_session().is_final() && sessions_.check_session(client_id)) {
         const CredentialId credential_id = sessions_.get_owner(client_id).credential_id;
         exports_.get_pinned_hosts().set_pinned(credential_id, false);
+        comparisons_.remove_comparisons([credential_id](const auto& comparison) {
+          return comparison.credential_id() == credential_id;
+        });
         release_retired_luns(std::string(access_.get_host_name(credential_id)));
       }
       close_session(client_id, command.close_session().keeps_claims());

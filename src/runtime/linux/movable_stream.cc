@@ -59,6 +59,12 @@ size_t MovableStream::get_queued_bytes() const {
   return remote_ ? output_.get_size() + remote_->get_queued_bytes() : 0;
 }
 
+std::optional<size_t> MovableStream::find_unacknowledged_bytes() const {
+  if (local_) return local_->find_unacknowledged_bytes();
+  const auto bytes = add_send_queue_bytes(remote_socket_.descriptor, get_queued_bytes());
+  return remote_ && remote_socket_.is_valid() ? bytes : std::nullopt;
+}
+
 void MovableStream::set_reading_paused(bool is_paused) {
   if (std::exchange(is_paused_, is_paused) == is_paused) return;
   update_read_ahead();
@@ -93,6 +99,7 @@ void MovableStream::move_to_thread(WorkerLoop* thread) {
     }
     detached.defers_close = true;
   }
+  remote_socket_ = {detached.socket.get(), get_socket_cookie(detached.socket.get())};
   remote_.emplace(*thread, loop_, std::move(detached),
                   [this, lifetime = lifetime_.make_observer()] {
                     if (!lifetime.expired()) handle_remote_change();

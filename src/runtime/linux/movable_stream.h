@@ -5,6 +5,7 @@
 #include "base/lifetime_guard.h"
 #include "runtime/linux/event_loop.h"
 #include "runtime/linux/remote_stream.h"
+#include "runtime/linux/socket_reference.h"
 
 namespace pairstore {
 
@@ -27,6 +28,7 @@ class MovableStream final : public Stream, private StreamHandler, private EventS
   void set_handler(StreamHandler& handler) override { handler_ = &handler; }
   void send(std::span<const ByteSpan> parts) override;
   [[nodiscard]] size_t get_queued_bytes() const override;
+  [[nodiscard]] std::optional<size_t> find_unacknowledged_bytes() const override;
   void set_reading_paused(bool is_paused) override;
   [[nodiscard]] bool is_closed_by_peer() const override;
   [[nodiscard]] std::string get_peer_host() const override;
@@ -78,6 +80,7 @@ class MovableStream final : public Stream, private StreamHandler, private EventS
   // The remaining members apply while local_ is null.
   std::optional<RemoteStream> remote_;
   FileDescriptor unix_socket_;  // A duplicate, if it is a plaintext Unix socket.
+  SocketReference remote_socket_;
   std::string peer_host_;
   std::optional<uint64_t> key_id_;
   OutputBatch output_;                // Of this iteration.

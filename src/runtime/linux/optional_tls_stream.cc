@@ -24,6 +24,9 @@ class OptionalTlsStream final : public DetachableStream, private StreamHandler {
     stream_->send(parts);
   }
   [[nodiscard]] size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
+  [[nodiscard]] std::optional<size_t> find_unacknowledged_bytes() const override {
+    return stream_->find_unacknowledged_bytes();
+  }
   void set_reading_paused(bool is_paused) override { stream_->set_reading_paused(is_paused); }
   [[nodiscard]] std::string get_peer_host() const override { return stream_->get_peer_host(); }
   [[nodiscard]] std::optional<uint64_t> get_key_id() const override {

@@ -4,19 +4,13 @@
 #include <netinet/in.h>
 
 #include "runtime/linux/socket.h"
+#include "runtime/linux/socket_reference.h"
 
 namespace pairstore {
 namespace {
 
 // Each costs two system calls, and together they must not delay the loop noticeably.
 constexpr size_t kMaxSampledClientCount = 128;
-
-// Returns 0, which is no socket's cookie, on failure.
-uint64_t get_socket_cookie(int descriptor) {
-  uint64_t cookie = 0;
-  socklen_t size = sizeof(cookie);
-  return getsockopt(descriptor, SOL_SOCKET, SO_COOKIE, &cookie, &size) == 0 ? cookie : 0;
-}
 
 bool read_counters(int descriptor, ConnectionSample& sample) {
   tcp_info info{};

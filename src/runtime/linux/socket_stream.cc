@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "base/lifetime_guard.h"
+#include "runtime/linux/socket_reference.h"
 #include "runtime/linux/traffic_counter.h"
 
 namespace pairstore {
@@ -99,6 +100,10 @@ class SocketStream final : public TransportStream, private EventSource {
 
   [[nodiscard]] size_t get_queued_bytes() const override {
     return output_.get_size() + written_size_;
+  }
+
+  [[nodiscard]] std::optional<size_t> find_unacknowledged_bytes() const override {
+    return add_send_queue_bytes(socket_.get(), get_queued_bytes());
   }
 
   [[nodiscard]] bool is_closed_by_peer() const override { return has_hung_up(socket_); }

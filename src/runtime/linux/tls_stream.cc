@@ -78,6 +78,11 @@ class TlsStream final : public DetachableStream, private StreamHandler {
     return transport_ ? output_.get_size() + transport_->get_queued_bytes() : 0;
   }
 
+  [[nodiscard]] std::optional<size_t> find_unacknowledged_bytes() const override {
+    const auto bytes = transport_ ? transport_->find_unacknowledged_bytes() : std::nullopt;
+    return bytes ? std::optional(*bytes + output_.get_size()) : std::nullopt;
+  }
+
   [[nodiscard]] std::string get_peer_host() const override {
     return transport_ ? transport_->get_peer_host() : "";
   }

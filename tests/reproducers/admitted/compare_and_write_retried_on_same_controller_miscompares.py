@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A retried COMPARE AND WRITE does not miscompare with its own write.
 
 Case: one iSCSI host has two sessions with the owner, and no node fails. A COMPARE AND WRITE changes

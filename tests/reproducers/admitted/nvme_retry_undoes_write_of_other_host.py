@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """After a takeover, a resent write is applied exactly once.
 
 Case: two NVMe hosts share a volume. Host 1 writes A, and the owner crashes before the reply reaches

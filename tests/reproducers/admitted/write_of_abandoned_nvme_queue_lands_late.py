@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """No earlier attempt applies after its retry has completed.
 
 Case: the packets of one of a host's two I/O queues are lost for a second. The host writes A on that

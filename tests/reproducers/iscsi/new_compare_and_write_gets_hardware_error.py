@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """After a planned takeover, a new COMPARE AND WRITE gets HARDWARE ERROR in place of MISCOMPARE.
 
 Promise: hosts see a takeover as a pause, never as an error.

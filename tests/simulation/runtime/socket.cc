@@ -31,6 +31,13 @@ class Socket::SocketStream final : public Stream {
 
   [[nodiscard]] size_t get_queued_bytes() const override { return socket_->queued_bytes_.size(); }
 
+  [[nodiscard]] std::optional<size_t> find_unacknowledged_bytes() const override {
+    if (socket_->received_close_reason_ != nullptr || socket_->peer_->loop_ == nullptr) {
+      return std::nullopt;
+    }
+    return socket_->queued_bytes_.size() + socket_->used_window_size_;
+  }
+
   [[nodiscard]] std::string get_peer_host() const override { return "simulated"; }
 
   void set_reading_paused(bool is_paused) override {

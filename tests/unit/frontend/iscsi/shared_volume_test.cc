@@ -200,6 +200,9 @@ TEST_F(IscsiSharedVolumeTest, RetryOfAnAppliedCompareAndWriteIsNoMiscompare) {
   const Path original = log_in();
   ASSERT_EQ(execute(original, request).status, StatusCode::kGood);
   EXPECT_EQ(execute(original, request).sense_code, SenseCode::kMiscompare);
+  ASSERT_EQ(write_block(original, '\0'), StatusCode::kGood);
+  original->answers_target = false;  // The next status is never acknowledged.
+  ASSERT_EQ(execute(original, request).status, StatusCode::kGood);
   ASSERT_EQ(write_block(log_in_new_host("beta"), 'b'), StatusCode::kGood);
   wait_for_checkpoint();
   for (size_t index = 0; index < kControllerCount; ++index) cluster_.get_controller(index).kill();
@@ -212,6 +215,32 @@ TEST_F(IscsiSharedVolumeTest, RetryOfAnAppliedCompareAndWriteIsNoMiscompare) {
             SenseCode::kMiscompare);
   ASSERT_EQ(write_block(path, 'c'), StatusCode::kGood);
   EXPECT_EQ(execute(path, request).sense_code, SenseCode::kMiscompare);
+}
+
+TEST_F(IscsiSharedVolumeTest, OnlyAnUnacknowledgedWriteIsRefusedAfterAnotherHostsWrite) {
+  const Path other = log_in_new_host("beta");
+  const Path original = log_in();
+  ASSERT_EQ(write_block(original, 'a'), StatusCode::kGood);
+  ASSERT_EQ(write_block(other, 'b'), StatusCode::kGood);
+  original->answers_target = false;  // The next status is never acknowledged.
+  ASSERT_EQ(write_block(original, 'a'), StatusCode::kGood);
+  ASSERT_EQ(write_block(other, 'b'), StatusCode::kGood);
+
+  const Path path = log_in();
+  EXPECT_EQ(execute(path, make_write(0, fill_bytes('a'))).sense_code, SenseCode::kInternalFailure);
+  EXPECT_EQ(read_block_natively(), 'b');
+  EXPECT_EQ(write_block(path, 'a'), StatusCode::kGood);
+}
+
+TEST_F(IscsiSharedVolumeTest, AFormerOwnerForwardsTheAcknowledgementOfAStatus) {
+  const CommandRequest request = make_compare_and_write(0, fill_bytes('\0'), fill_bytes('a'));
+  const Path original = log_in();
+  original->answers_target = false;
+  ASSERT_EQ(execute(original, request).status, StatusCode::kGood);
+  hand_over(0);
+  test_unit(original);
+  world_.run_for(seconds(1));
+  EXPECT_EQ(execute(log_in(1), request).sense_code, SenseCode::kMiscompare);
 }
 
 }  // namespace

@@ -113,5 +113,17 @@ TEST_F(NvmeFusedTest, BothHalvesAreRetryableOnThePartner) {
             (Statuses{kAnaInaccessible, kAnaInaccessible}));
 }
 
+TEST_F(NvmeFusedTest, AnEqualOperationIsARetryOnlyUntilTheCompletionIsDelivered) {
+  const std::vector capsules{make_first_half(0), make_second_half('a')};
+  const Path other_path{.io = connect_io_queue(path_, 2)};
+  path_.io->set_reading_paused(true);
+  for (const Capsule& capsule : capsules) path_.io->submit_command(capsule);
+  world_.run_for(std::chrono::seconds(1));
+  EXPECT_EQ(execute_commands(other_path, capsules),
+            (Statuses{kInternalError, kFailedFusedCommand}));
+  EXPECT_EQ(execute_commands(other_path, capsules),
+            (Statuses{kCompareFailure, kFailedFusedCommand}));
+}
+
 }  // namespace
 }  // namespace pairstore::nvme

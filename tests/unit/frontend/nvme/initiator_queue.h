@@ -47,6 +47,7 @@ class InitiatorQueue final : private StreamHandler {
   }
   void send_bytes(ByteSpan bytes) { stream_->send(std::span(&bytes, 1)); }
 
+  void set_reading_paused(bool is_paused) { stream_->set_reading_paused(is_paused); }
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   [[nodiscard]] std::optional<FatalError> get_fatal_error() const { return fatal_error_; }
   [[nodiscard]] bool has_response(uint16_t id) const { return responses_.contains(id); }

@@ -1,3 +1,4 @@
+#include "frontend/nvme/write_history.h"
 #include "unit/frontend/nvme/nvme_fixture.h"
 
 namespace pairstore::nvme {
@@ -112,6 +113,27 @@ TEST_F(NvmeQueuesTest, DisabledControllerAcceptsNoQueueAndEndsAfterTwoMinutes) {
   EXPECT_EQ(execute_command(*open_queue(), make_connect(options)).status, kControllerBusy);
   EXPECT_FALSE(wait_until_closed(*path_.admin, seconds(115)));
   EXPECT_TRUE(wait_until_closed(*path_.admin, seconds(10)));
+}
+
+TEST_F(NvmeQueuesTest, AWriteThatMayBeTheOriginalOfARetryMustBeRepeated) {
+  const auto other_queue = connect_io_queue(path_, 2);
+  ASSERT_EQ(write_block(path_, 'a'), kSuccess);
+  ASSERT_EQ(write_block(*other_queue, 'a'), kSuccess);
+  ASSERT_EQ(write_block(path_, 'b'), kSuccess);
+  EXPECT_EQ(write_block(*other_queue, 'a'), kInternalPathError);
+  EXPECT_EQ(read_block_natively(), 'b');
+  EXPECT_EQ(write_block(*other_queue, 'a'), kSuccess);
+}
+
+TEST_F(NvmeQueuesTest, OnlyAnIdleQueueMustRepeatAWriteAfterTheHistoryHasOverflowed) {
+  const auto idle_queue = connect_io_queue(path_, 2);
+  ASSERT_EQ(write_block(path_, 'a'), kSuccess);
+  for (size_t count = 0; count < WriteHistory::kMaxWriteCount + 1; ++count) {
+    ASSERT_EQ(write_block(path_, 'b'), kSuccess);
+  }
+  EXPECT_EQ(write_block(*idle_queue, 'a'), kInternalPathError);
+  EXPECT_EQ(write_block(*idle_queue, 'a'), kSuccess);
+  EXPECT_EQ(write_block(*idle_queue, 'c'), kSuccess);
 }
 
 }  // namespace

@@ -1,0 +1,21 @@
+# A write on an abandoned NVMe queue landed late
+
+A model that had not written the code found it.
+
+**Symptom.** A host closed one I/O queue, retried a write on another and overwrote it. TCP then delivered the original, which undid the newer write.
+Linux always abandons all queues.
+
+**Cause.** Only associations were fenced. NVMe/TCP has no ping with which the target could ask whether the host still uses a queue, and the FIN can
+follow the command by a round trip.
+
+**Fix.** `WriteHistory` keeps an association's last 4,096 writes. A write gets Internal Path Error if, since its queue was last known to be in use,
+another queue has sent an equal write and a different one has overlapped that, or the history is incomplete. Repeating the write, or sending more
+commands than the queue holds, shows that the queue is in use. To refuse all data in capsules instead would cost every small write a round trip.
+
+**Tests.** `write_of_abandoned_nvme_queue_lands_late.py`, `AWriteThatMayBeTheOriginalOfARetryMustBeRepeated` and
+`OnlyAnIdleQueueMustRepeatAWriteAfterTheHistoryHasOverflowed`.
+
+**Cost.** With several queues: one XXH3 pass for each write, about 270 KiB for each association, and one retry on a rarely used queue for each 4,096
+writes of the others.
+
+**Left.** A write is refused at most twice in a row on one queue, so that concurrent equal writes cannot exhaust the host's retries.
