@@ -3,7 +3,7 @@
 # shellcheck source=scripts/common.sh
 source "$(dirname "$0")/common.sh"
 
-ALL_STAGES=(unit system reproducers simulator sanitizers threads model lint)
+ALL_STAGES=(build unit system reproducers simulator sanitizers threads model lint)
 
 run_unit_tests() {
   ctest --test-dir "$1" -j "$JOB_COUNT" --timeout 1500 --output-on-failure --no-tests=error |
@@ -26,17 +26,36 @@ build_release_tree() {
   build_tree build
 }
 
+build_system_programs() {
+  local release process_id process_ids=()
+  build_release_tree
+  build_tree build package
+  # Each has too few translation units to use many cores.
+  for release in 0.1.0 f8caeae b565d36; do
+    PAIRSTORE_JOBS=$(((JOB_COUNT + 2) / 3)) scripts/build_release.sh "$release" &
+    process_ids+=($!)
+  done
+  for process_id in "${process_ids[@]}"; do wait "$process_id"; done
+  if command -v micromamba >/dev/null; then scripts/build_portable.sh; fi
+}
+
+build_thread_sanitizer_tree() {
+  configure_unity_tree build/tsan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_SANITIZERS=thread
+  build_tree build/tsan pairstore append_records check_history library_test linux_test
+}
+
 run_stage() {
   case $1 in
+    build)
+      build_system_programs
+      build_thread_sanitizer_tree
+      ;;
     unit)
       build_release_tree
       run_unit_tests build
       ;;
     system)
-      build_release_tree
-      build_tree build package
-      for release in 0.1.0 f8caeae b565d36; do scripts/build_release.sh "$release"; done
-      if command -v micromamba >/dev/null; then scripts/build_portable.sh; fi
+      build_system_programs
       run_pytest
       ;;
     reproducers)
@@ -59,8 +78,7 @@ run_stage() {
       tests/fuzz/run.sh build/asan
       ;;
     threads)
-      configure_unity_tree build/tsan -DCMAKE_CXX_COMPILER=clang++-19 -DPAIRSTORE_SANITIZERS=thread
-      build_tree build/tsan pairstore append_records check_history library_test linux_test
+      build_thread_sanitizer_tree
       local -x TSAN_OPTIONS="suppressions='$PWD/tests/tsan.supp'"
       build/tsan/linux_test --gtest_brief=1 --gtest_filter='*MovableStream*:TlsStreamTest.*'
       local selection='test_crash_takeover or test_watchdog_restarts or test_link_failure'
@@ -72,7 +90,32 @@ run_stage() {
   esac
 }
 
-(($# > 0)) || set -- "${ALL_STAGES[@]}"
+run_stages() {
+  local stage start_seconds
+  for stage in "$@"; do
+    print_heading "Stage $stage"
+    start_seconds=$SECONDS
+    run_stage "$stage"
+    echo "Stage $stage passed in $((SECONDS - start_seconds)) s"
+  done
+}
+
+# Each of these stages ends with a few long jobs, so two sequences share the cores. None of them
+# runs a cluster in real time.
+run_concurrent_stages() (
+  JOB_COUNT=$(((3 * JOB_COUNT + 1) / 4))
+  export PAIRSTORE_JOBS=$JOB_COUNT
+  exit_status=0
+  mkdir -p build
+  run_stages sanitizers lint >build/concurrent-stages.log 2>&1 &
+  logged_process_id=$!
+  { renice -n 10 -p "$BASHPID" >/dev/null; run_stages build simulator model; } &
+  wait $! || exit_status=1
+  wait "$logged_process_id" || exit_status=1
+  cat build/concurrent-stages.log
+  exit "$exit_status"
+)
+
 for stage in "$@"; do
   if [[ " ${ALL_STAGES[*]} " != *" $stage "* ]]; then
     echo "unknown stage '$stage'; use any of: ${ALL_STAGES[*]}" >&2
@@ -81,10 +124,10 @@ for stage in "$@"; do
 done
 
 install_packages '.*'
-for stage in "$@"; do
-  print_heading "Stage $stage"
-  start_seconds=$SECONDS
-  run_stage "$stage"
-  echo "Stage $stage passed in $((SECONDS - start_seconds)) s"
-done
-print_heading "Passed in $SECONDS s: $*"
+if (($# > 0)); then
+  run_stages "$@"
+else
+  run_concurrent_stages
+  run_stages unit threads system reproducers
+fi
+print_heading "Passed in $SECONDS s: ${*:-${ALL_STAGES[*]}}"
