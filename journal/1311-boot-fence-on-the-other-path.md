@@ -7,5 +7,4 @@ already matches a holder's paths.
 
 Test: `tests/reproducers/clients/takeover_lifts_boot_fence_of_two_network_host.py`, also with `--nvme`.
 
-Cost: iSCSI, and NVMe clones with one Host Identifier, differ only by address. A replacement with two networks is then refused on its second path too, until the old boot is unfenced.
-Journaling the pairs of addresses that a machine uses would avoid that, and was not built.
+Cost: iSCSI, and NVMe clones with one Host Identifier, differ only by address. The fence spares a replacement's second path only if the pool knows the old boot's (journal/1357).

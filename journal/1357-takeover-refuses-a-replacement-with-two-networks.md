@@ -1,10 +1,11 @@
-# Open: a takeover refuses a replacement machine with two networks
+# A takeover refused a replacement machine with two networks
 
-Found by a model that had not written the code. An iSCSI or NVMe host returns with new addresses on both networks and takes the claim. After a later takeover, its writes get Reservation Conflict.
+A model that had not written the code found it. An iSCSI or NVMe host returned with new addresses on both networks and took the claim. After a later takeover, its writes got Reservation Conflict.
 
-Cause: its second path matches the fenced boot as well as the holder (journal/1311).
+**Cause.** The old boot's fence covered every address on the other controller, because the pool did not know which one that boot had used.
 
-Not fixed: admitting the path would admit the fenced machine too. Telling them apart needs a journaled record of the addresses that were logged in together.
-Run `volume unfence` once the replaced machine is off, before a takeover.
+**Fix.** From feature level 4 the owner journals the boot ID with which the partner sees a connected initiator. A fence covers only that path.
 
-Script: `tests/reproducers/clients/takeover_refuses_replacement_with_two_networks.py`, also with `--nvme`.
+**Test.** `clients/takeover_refuses_replacement_with_two_networks.py`, also with `--nvme`, and `BootFenceCoversOnlyAnUnambiguousPartnerPath`.
+
+**Cost.** One command for each session. If the partner saw the old boot with no address or with several, its fence still covers them all until `volume unfence`.

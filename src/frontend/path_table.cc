@@ -205,6 +205,7 @@ void PathTable::add_local_paths() {
 
 void PathTable::add_partner_paths() {
   partner_boots_.clear();
+  partner_boots_by_protocol_.clear();
   const auto list = parse_message<proto::HostPathList>(view_as_bytes(encoded_partner_paths_));
   if (!list) return;
   partner_delivery_reports_.assign(list->delivered_replies().begin(),
@@ -215,7 +216,9 @@ void PathTable::add_partner_paths() {
       client->is_partner_path_probing |=
           entry.is_probing() || (entry.awaits_path_checks() && client->is_local_path_checked);
     }
-    if (entry.boot_id() != 0) partner_boots_.emplace(entry.credential_id(), entry.boot_id());
+    if (entry.boot_id() == 0) continue;
+    partner_boots_.emplace(entry.credential_id(), entry.boot_id());
+    partner_boots_by_protocol_[{entry.credential_id(), entry.protocol()}] = entry.boot_id();
   }
   const auto known_disconnects = std::exchange(partner_disconnects_, {});
   for (const proto::HostPathList::Path& entry : list->disconnected_paths()) {

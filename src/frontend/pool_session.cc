@@ -87,12 +87,21 @@ void PoolSession::postpone_expiry() {
 }
 
 void PoolSession::confirm_partner_path() {
-  if (!is_ready_ || !options_.identity || std::exchange(has_confirmed_partner_path_, true)) return;
+  if (!is_ready_ || !options_.identity) return;
+  // The machine name of a stock writer is its protocol.
+  const uint64_t boot_id = options_.port.find_partner_boot_id(options_.principal.credential_id,
+                                                              options_.identity->machine_name);
+  const bool is_same_boot = boot_id == options_.identity->boot_id;
+  if (boot_id == 0 || boot_id == confirmed_partner_boot_id_ ||
+      (!is_same_boot && !options_.port.has_feature_level(kFourthFeatureLevel))) {
+    return;
+  }
+  confirmed_partner_boot_id_ = boot_id;
   proto::Command command;
-  command.mutable_access()->mutable_confirm_partner_path();
+  command.mutable_access()->mutable_confirm_partner_path()->set_boot_id(is_same_boot ? 0 : boot_id);
   submit_request({.opcode = HostOpcode::kCommand}, view_as_bytes(command.SerializeAsString()),
                  /*account=*/nullptr, [this](const Result<ByteSpan>& result) {
-                   has_confirmed_partner_path_ = result.has_value();
+                   if (!result) confirmed_partner_boot_id_ = 0;
                  });
 }
 

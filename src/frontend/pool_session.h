@@ -51,7 +51,7 @@ class PoolSession {
   // are never executed, and none of its requests gets a reply. Not while the pool sends a reply.
   void remove_account(const MemoryAccount& account);
   void postpone_expiry();
-  // Tells the pool, once, that the partner sees the host with the same identity.
+  // Tells the pool the boot ID with which the partner sees the host, if that is new.
   void confirm_partner_path();
 
   [[nodiscard]] bool can_submit() const { return is_ready_; }
@@ -85,7 +85,7 @@ class PoolSession {
   absl::flat_hash_map<const MemoryAccount*, std::unique_ptr<RequestChannel>> channels_by_account_;
   ClientId client_id_ = 0;
   bool is_ready_ = false;
-  bool has_confirmed_partner_path_ = false;
+  uint64_t confirmed_partner_boot_id_ = 0;
   uint64_t next_sequence_number_ = 0;
   absl::btree_map<uint64_t, PendingRequest> pending_requests_;  // By sequence number.
   std::unique_ptr<Timer> step_timer_;

@@ -89,12 +89,8 @@ class RequestRouter::Channel final : public RequestChannel {
       const auto command = parse_message<proto::PersistentReservationCommand>(payload);
       volume_id = command ? command->volume_id() : 0;
     }
-    for (const FrontEnd* front_end : router_.front_ends_) {
-      if (!front_end->is_unit_reserved(volume_id)) continue;
-      return make_error(ErrorCode::kReservationConflict, "volume ID {} has a RESERVE(6)",
-                        volume_id);
-    }
-    return {};
+    if (!router_.is_unit_reserved(volume_id)) return {};
+    return make_error(ErrorCode::kReservationConflict, "volume ID {} has a RESERVE(6)", volume_id);
   }
 
   void clear_task_sets(const HostRequest& request, ByteSpan payload) {
@@ -274,9 +270,11 @@ bool RequestRouter::has_write_access(CredentialId credential_id, ClientId client
   if (client_id == 0) return true;
   if (!state_->get_sessions().check_session(client_id)) return false;
   const WriterSession writer = access.get_writer(client_id);
-  // Only a write decides whether it replaces an earlier boot of its host.
+  // Only a write decides whether it replaces an earlier boot of its host. It must not exclude a
+  // gateway that holds the claim.
   return access.get_claims().check_write(*volume, writer) ||
-         !access.get_claims().list_other_boots(*volume, writer).empty();
+         (!access.get_claims().list_other_boots(*volume, writer).empty() &&
+          access.check_reserver(*volume, writer));
 }
 
 bool RequestRouter::is_clone_of_writer(CredentialId credential_id, const WriterIdentity& identity,
@@ -299,6 +297,12 @@ bool RequestRouter::is_clone_of_writer(CredentialId credential_id, const WriterI
   return false;
 }
 
+bool RequestRouter::is_unit_reserved(VolumeId volume_id) const {
+  return std::ranges::any_of(front_ends_, [volume_id](const FrontEnd* front_end) {
+    return front_end->is_unit_reserved(volume_id);
+  });
+}
+
 bool RequestRouter::has_registrations(VolumeId volume_id) const {
   if (state_ == nullptr) return false;
   const PersistentReservationTable& table = state_->get_access().get_persistent_reservations();
@@ -318,6 +322,7 @@ void RequestRouter::deliver_events() {
 void RequestRouter::start_serving(PoolServer& server,
                                   const proto::OwnerAnnouncement& announcement) {
   server_ = &server;
+  server.set_unit_reservation_query(std::bind_front(&RequestRouter::is_unit_reserved, this));
   publish_target_uuid();
   for (FrontEnd* front_end : front_ends_) front_end->handle_serving_start(announcement);
 }

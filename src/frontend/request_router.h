@@ -68,8 +68,9 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
     return state_ != nullptr && state_->get_comparisons().has_request(id);
   }
   void report_delivery(std::span<const SessionRequestId> ids) override;
-  [[nodiscard]] bool has_partner_path(const HostPath& path) const override {
-    return paths_.has_partner_path(path.credential_id, path.boot_id);
+  [[nodiscard]] uint64_t find_partner_boot_id(CredentialId credential_id,
+                                              const std::string& protocol) const override {
+    return paths_.find_partner_boot_id(credential_id, protocol);
   }
   [[nodiscard]] bool is_clone_of_writer(CredentialId credential_id, const WriterIdentity& identity,
                                         std::string_view peer_address) const override;
@@ -89,6 +90,7 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
  private:
   class Channel;
 
+  [[nodiscard]] bool is_unit_reserved(VolumeId volume_id) const;
   void publish_target_uuid();
   void update_isolation();
   void record_logins();

@@ -49,6 +49,11 @@ class PoolServer {
     return sessions_.try_record_delivery(replies);
   }
 
+  // See PersistentReservationHandler.
+  void set_unit_reservation_query(std::function<bool(VolumeId)> is_unit_reserved) {
+    persistent_reservations_.set_unit_reservation_query(std::move(is_unit_reserved));
+  }
+
   void request_checkpoint() { checkpointer_.request_checkpoint(); }
   // JournalRing::get_usable_bytes() has grown without a checkpoint.
   void handle_journal_space() { scheduler_.schedule_retry(); }

@@ -309,9 +309,7 @@ void Target::handle_tick() {
     }
     if (!host.pool_session || !is_host_active(host)) continue;
     host.pool_session->postpone_expiry();
-    if (portal_.port.has_partner_path(get_host_path(host))) {
-      host.pool_session->confirm_partner_path();
-    }
+    host.pool_session->confirm_partner_path();
   }
 }
 

@@ -404,7 +404,7 @@ void Association::handle_tick(Duration interval) {
   }
   if (!session_) return;
   session_->postpone_expiry();
-  if (subsystem_.port.has_partner_path(get_path())) session_->confirm_partner_path();
+  session_->confirm_partner_path();
 }
 
 void Association::check_timeouts() {

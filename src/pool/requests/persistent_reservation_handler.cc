@@ -61,6 +61,13 @@ Status PersistentReservationHandler::check_write(const RequestContext& context) 
   if (is_mutation_enabled("persistent-reservation-write-check")) return {};
   const VolumeId volume_id = context.request.volume_id;
   const InitiatorId initiator_id = get_initiator_id(context);
+  // The SCSI port checks the commands of its own sessions.
+  if ((!context.is_from_stock_host || initiator_id == kNvmeInitiatorId) && is_unit_reserved_ &&
+      is_unit_reserved_(volume_id) &&
+      state_.get_access().check_mapping(context.credential_id, volume_id, /*is_write=*/true)) {
+    return make_error(ErrorCode::kReservationConflict,
+                      "an iSCSI host holds a RESERVE(6) of volume ID {}", volume_id);
+  }
   Status status = state_.get_access().check_persistent_reservation(
       context.credential_id, initiator_id, volume_id, /*is_write=*/true);
   const auto preemption = preemption_times_.find({volume_id, context.credential_id, initiator_id});

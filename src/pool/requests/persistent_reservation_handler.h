@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <tuple>
 
@@ -26,6 +27,10 @@ class PersistentReservationHandler {
   // Requires journal space for twice the sum of the payload and kMaxSenderSize.
   void execute_request(const RequestContext& context, ByteSpan payload);
   [[nodiscard]] Status check_write(const RequestContext& context) const;
+  // is_unit_reserved tells whether a SCSI session of this owner holds a RESERVE(6) of the volume.
+  void set_unit_reservation_query(std::function<bool(VolumeId)> is_unit_reserved) {
+    is_unit_reserved_ = std::move(is_unit_reserved);
+  }
 
  private:
   using InitiatorKey = std::tuple<VolumeId, CredentialId, InitiatorId>;
@@ -42,6 +47,7 @@ class PersistentReservationHandler {
   const PoolState& state_;
   JournalWriter& writer_;
   ReplyQueue& replies_;
+  std::function<bool(VolumeId)> is_unit_reserved_;  // May be empty.
   // The writes that have arrived by then stay refused, also if their initiator registers again.
   std::map<InitiatorKey, TimePoint> preemption_times_;
 };

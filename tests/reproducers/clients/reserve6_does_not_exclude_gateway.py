@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """RESERVE(6) excludes other writers until its holder releases it or is told of a reset.
 
 db1 reserves a shared volume over iSCSI. db2 overwrites db1's sector through a gateway.

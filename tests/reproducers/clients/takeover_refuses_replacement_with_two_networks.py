@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """The holder of a claim sees a takeover as a pause, never as an error.
 
 An iSCSI host with two storage networks writes, logs out and returns with new addresses, as after a
