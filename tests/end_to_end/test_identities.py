@@ -212,10 +212,11 @@ def test_exchanged_journals_are_refused(stopped):
 def test_foreign_journal_is_not_replayed(creator, stopped, foreign_directory):
     def has_expected_state():
         [pool] = stopped.get_pools("pair0-b")
-        # The mirror is stale if pair0-b noticed its partner's stop. Otherwise pair0-a may hold a
-        # newer write, and a journal of 0.1.0 has no identity that could show it to be foreign.
-        if creator.binary != stopped.binary and pool["mirror_state"] == "in_sync":
-            return pool["state"] == "offline" and "only pair0-a can rule out" in pool["reason"]
+        # A journal of 0.1.0 has no identity. If its shelf versions for this pool happen to be the
+        # higher ones, it looks like the current mirror beside three restored shelves.
+        if creator.binary != stopped.binary and pool["state"] == "offline":
+            return pool["mirror_state"] == "in_sync" and re.search(
+                "only pair0-a can rule out.*rolled back.*another installation", pool["reason"])
         return pool["state"] == "online" and pool["current_owner"] == "pair0-b"
 
     paths = insert_files(stopped, foreign_directory, "pair0-a/journal")
