@@ -893,9 +893,22 @@ size_t AccessControl::count_retired_luns(const std::string& host_name) const {
   return allocator == lun_allocators_.end() ? 0 : allocator->second.get_retired_count();
 }
 
-void AccessControl::retire_lost_luns(uint64_t loss_count) {
+void AccessControl::retire_lost_luns(uint64_t loss_count,
+                                     std::map<std::string, size_t> moving_counts) {
+  // One record can issue the LUNs of all these mappings.
+  std::map<std::string, size_t> pending_counts;
+  if (loss_count > 0 && claims_.has_strict_fences()) {
+    for (const auto& [name, host] : hosts_.get_records()) {
+      const size_t count =
+          moving_counts[name] + count_host_mappings(name) - collect_used_luns(name).count();
+      if (count == 0) continue;
+      pending_counts[name] = count;
+      lun_allocators_.try_emplace(name, catalog_.get_data_generation());
+    }
+  }
   for (auto& [host_name, allocator] : lun_allocators_) {
-    allocator.record_data_losses(loss_count, collect_used_luns(host_name));
+    allocator.record_data_losses(loss_count, collect_used_luns(host_name),
+                                 pending_counts[host_name]);
   }
 }
 

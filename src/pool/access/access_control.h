@@ -150,7 +150,8 @@ class AccessControl {
   // Sets needs_remap in every mapping.
   void require_remap();
   // Keeps new mappings from the LUNs that the records of loss_count data losses may have issued.
-  void retire_lost_luns(uint64_t loss_count);
+  // moving_counts has each host's mappings that the end of a move could have added.
+  void retire_lost_luns(uint64_t loss_count, std::map<std::string, size_t> moving_counts);
   // Call when a stock host has shut down all of its connections in order.
   void release_retired_luns(CredentialId credential_id);
   void set_shared(VolumeId volume_id, bool is_shared) {

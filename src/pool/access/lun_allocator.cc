@@ -40,9 +40,9 @@ void LunAllocator::record_stale_lun(uint16_t lun, bool is_read_only, size_t mapp
   }
 }
 
-void LunAllocator::record_data_losses(uint64_t loss_count, LunSet used_luns) {
+void LunAllocator::record_data_losses(uint64_t loss_count, LunSet used_luns, size_t pending_count) {
   std::vector<uint16_t> luns;
-  while (luns.size() < loss_count * kSkippedLunsPerDataLoss) {
+  while (luns.size() < (loss_count * kSkippedLunsPerDataLoss) + pending_count) {
     const std::optional<uint16_t> lun = allocate_lun(used_luns);
     if (!lun) break;
     luns.push_back(*lun);

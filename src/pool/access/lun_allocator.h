@@ -33,8 +33,9 @@ class LunAllocator {
   // The same for a host without a recorded login, as below feature level 4. It spares most
   // read-only LUNs. mapping_count excludes that LUN.
   void record_stale_lun(uint16_t lun, bool is_read_only, size_t mapping_count);
-  // Retires the LUNs that the discarded records may have issued.
-  void record_data_losses(uint64_t loss_count, LunSet used_luns);
+  // Retires the LUNs that the discarded records may have issued. pending_count mappings of the host
+  // had no LUN yet.
+  void record_data_losses(uint64_t loss_count, LunSet used_luns, size_t pending_count = 0);
   // Call when the host has logged out, which removes its devices.
   void release_retired_luns();
 

@@ -4,6 +4,7 @@
 #include "base/test_hooks.h"
 #include "pool/access/access_changes.h"
 #include "pool/requests/mapping_limit.h"
+#include "pool/state/discardable_luns.h"
 #include "protocol/frame.h"
 #include "protocol/principal.h"
 
@@ -230,9 +231,7 @@ AdmissionResult WritePath::try_execute_command(const RequestContext& context, By
     record_probe("command.waits_for_generation");
     return AdmissionResult::kFlowMustWait;
   }
-  // A data loss must not discard more LUNs of a host than LunAllocator then retires.
-  if (status && state_.count_recent_mappings(host_command->access().map_volume().host().name()) >=
-                    kSkippedLunsPerDataLoss) {
+  if (status && exceeds_discardable_luns(state_, *host_command)) {
     if (state_.get_generations().size() == 1) writer_.seal_generation();
     return AdmissionResult::kFlowMustWait;
   }

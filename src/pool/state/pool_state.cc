@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/test_hooks.h"
+#include "pool/state/discardable_luns.h"
 #include "protocol/frame.h"
 #include "protocol/host_rules.h"
 
@@ -183,9 +184,8 @@ Status PoolState::apply_command(const JournalRecord& record) {
       if (digest != 0 && applied_requests_.contains_digest(digest)) return {};
       Status status = apply_host_command(host_command, record.header);
       if (status && digest != 0) applied_requests_.add_digest(digest);
-      if (const proto::HostRecord& host = host_command.access().map_volume().host();
-          status && !host.iqns().empty()) {
-        recent_mappings_.emplace_back(record.end.offset, host.name());
+      for (const std::string& host_name : list_mapped_hosts(host_command)) {
+        if (status) recent_mappings_.emplace_back(record.end.offset, host_name);
       }
       // The operation stands even if the table is full.
       if (status && host_command.has_success_record()) {
@@ -239,7 +239,8 @@ Status PoolState::open_session(const proto::OpenSession& request, Epoch epoch) {
 
 Status PoolState::begin_lifetime(const proto::PoolLifetime& lifetime) {
   const bool is_first = !catalog_.has_lifetime();
-  access_.retire_lost_luns(lifetime.data_generation() - catalog_.get_data_generation());
+  access_.retire_lost_luns(lifetime.data_generation() - catalog_.get_data_generation(),
+                           count_moving_mappings(*this));
   catalog_.begin_lifetime(lifetime);
   if (is_first) {
     access_.upgrade_writers();

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """After an accepted data loss, a stale iSCSI device never reaches another volume.
 
 Case: without journal.sync, a host with 70 mapped volumes gets its first IQN after the last
