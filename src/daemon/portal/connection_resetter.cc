@@ -14,6 +14,7 @@ constexpr size_t kMaxReceivedPacketsPerTick = 1024;
 constexpr Duration kRoundInterval = std::chrono::milliseconds(100);
 // A TCP window is smaller, so a sequence number in the window is outside it in the next round.
 constexpr uint32_t kSequenceNumberStep = 1U << 30U;
+constexpr uint32_t kHalfNumberSpace = 1U << 31U;
 
 }  // namespace
 
@@ -46,13 +47,19 @@ void ConnectionResetter::handle_tick() {
 }
 
 void ConnectionResetter::send_tickle_acks() {
+  // A stateful firewall drops a segment if either number is ahead of the connection's. Each half of
+  // the number space is tried with each half for the other number.
+  const uint32_t sequence_number =
+      (round_count_ / 4 % 2 * kSequenceNumberStep) + (round_count_ % 2 * kHalfNumberSpace);
+  const uint32_t acknowledgement_number = round_count_ / 2 % 2 * kHalfNumberSpace;
   size_t sent_count = 0;
   while (next_connection_index_ < options_.connections.size() && sent_count < kMaxAcksPerTick) {
     const PortalConnection& connection = options_.connections[next_connection_index_++];
     if (!open_connections_.contains(connection)) continue;
-    sockets_.send_ip_packet(connection.host_address,
-                            encode_tickle_ack(options_.portal_address, connection,
-                                              htonl(round_count_ * kSequenceNumberStep)));
+    sockets_.send_ip_packet(
+        connection.host_address,
+        encode_tickle_ack(options_.portal_address, connection, htonl(sequence_number),
+                          htonl(acknowledgement_number)));
     ++sent_count;
   }
 }

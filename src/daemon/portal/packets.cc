@@ -74,10 +74,12 @@ Bytes encode_arp_announcement(uint32_t ip_address, const MacAddress& mac_address
 }
 
 Bytes encode_tickle_ack(uint32_t portal_address, const PortalConnection& connection,
-                        uint32_t sequence_number) {
-  return encode_tcp_segment(
-      portal_address, connection,
-      {.sequence_number = sequence_number, .flags = kAckFlag, .window = UINT16_MAX});
+                        uint32_t sequence_number, uint32_t acknowledgement_number) {
+  return encode_tcp_segment(portal_address, connection,
+                            {.sequence_number = sequence_number,
+                             .acknowledgement_number = acknowledgement_number,
+                             .flags = kAckFlag,
+                             .window = UINT16_MAX});
 }
 
 std::optional<ResetPacket> encode_reset(uint32_t portal_address, ByteSpan packet) {

@@ -32,7 +32,7 @@ Bytes encode_arp_announcement(uint32_t ip_address, const MacAddress& mac_address
 // Returns an IPv4 packet that the host answers with an ACK, unless sequence_number happens to be in
 // its window. That ACK reveals the only sequence number with which the host accepts a reset.
 Bytes encode_tickle_ack(uint32_t portal_address, const PortalConnection& connection,
-                        uint32_t sequence_number);
+                        uint32_t sequence_number, uint32_t acknowledgement_number = 0);
 
 // Returns the answer of a closed port to an IPv4 packet, which may be truncated after its TCP
 // header. Returns nullopt for a reset, and for anything but a TCP segment to portal_address.

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """Portal takeover leaves about half the connections of a host with a stateful firewall.
 
 Promise (docs/stock-hosts.md): portal takeover resets every listed connection to a silent former
