@@ -30,6 +30,13 @@ struct ControllerConfig {
 
   [[nodiscard]] bool has_nvme_target() const { return nvme_address.port != 0; }
   [[nodiscard]] bool has_iscsi_target() const { return iscsi_address.port != 0; }
+  // Returns what hosts are told for nvme_address or iscsi_address, which may be a wildcard.
+  [[nodiscard]] Address get_announced_address(Address portal) const {
+    if (!portal.host.empty() && portal.host.find_first_not_of("0.:") == std::string::npos) {
+      portal.host = address.host;
+    }
+    return portal;
+  }
 };
 
 // The addresses on which a controller serves stock hosts, one for each protocol.

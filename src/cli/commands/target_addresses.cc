@@ -11,11 +11,12 @@ namespace {
 // that does not report it.
 std::optional<Address> find_target_address(const PoolView& view, const TargetProtocol& protocol,
                                            size_t controller_index) {
+  const ControllerConfig& controller = view.pool.get_pair().controllers[controller_index];
   if (const auto value = find_running_value(view, controller_index, protocol.address_key)) {
     const Result<Address> address = parse_address(*value);
-    return address ? std::optional(*address) : std::nullopt;
+    return address ? std::optional(controller.get_announced_address(*address)) : std::nullopt;
   }
-  const Address& address = view.pool.get_pair().controllers[controller_index].*protocol.address;
+  const Address address = controller.get_announced_address(controller.*protocol.address);
   return address.port != 0 ? std::optional(address) : std::nullopt;
 }
 

@@ -217,8 +217,12 @@ void Connection::list_targets(std::string_view selector) {
     append_text_key(unsent_text_, "TargetName", name);
     for (size_t index = 0; index < kControllerCount; ++index) {
       if (const std::optional<Address> address = find_portal(pool, index)) {
-        append_text_key(unsent_text_, "TargetAddress",
-                        fmt::format("{},{}", address->to_string(), get_portal_group_tag(index)));
+        append_text_key(
+            unsent_text_, "TargetAddress",
+            fmt::format(
+                "{},{}",
+                pool.get_pair().controllers[index].get_announced_address(*address).to_string(),
+                get_portal_group_tag(index)));
       }
     }
   }

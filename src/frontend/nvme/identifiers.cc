@@ -10,7 +10,8 @@ std::vector<Address> list_target_addresses(const PoolLocator& pool) {
   std::vector<Address> addresses;
   for (const ControllerConfig& controller : pool.get_pair().controllers) {
     if (!controller.has_nvme_target()) continue;
-    addresses.push_back(get_pool_address(controller.nvme_address, pool.pool_index));
+    addresses.push_back(get_pool_address(controller.get_announced_address(controller.nvme_address),
+                                         pool.pool_index));
   }
   return addresses;
 }

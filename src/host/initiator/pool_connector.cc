@@ -69,7 +69,8 @@ Task<std::vector<Status>> PoolConnector::connect_paths() {
 Task<Status> PoolConnector::resolve_portal(size_t controller_index) {
   if (portals_[controller_index].port != 0) co_return Status();
   const ControllerConfig& controller = pool_.get_pair().controllers[controller_index];
-  const Address& address = identity_ ? controller.nvme_address : controller.iscsi_address;
+  const Address address = controller.get_announced_address(identity_ ? controller.nvme_address
+                                                                     : controller.iscsi_address);
   if (address.port == 0) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "{} has no {} for it; set one in the cluster file, and run "

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Discovery never announces a wildcard address, which no host can connect to.
 
 Both controllers get an iscsi_address and an nvme_address on 0.0.0.0. Either the cluster file must
