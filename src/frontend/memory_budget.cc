@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "frontend/buffer_lease.h"
 
 namespace pairstore {
 namespace {
@@ -21,6 +22,7 @@ MemoryBudget::MemoryBudget(Clock& clock, uint64_t size_bytes, Logger logger)
     : logger_(std::move(logger)),
       size_(size_bytes),
       general_size_(get_general_size(size_bytes)),
+      lease_timer_(clock.create_timer([this] { BufferLease::grant_waiting_leases(*this); })),
       tick_timer_(clock, kStallCheckInterval, [this] { evict_stalled_connections(); }) {
   // The last sixteenth is for output that needs no reservation, such as error messages.
   constexpr std::array<uint64_t, kTierCount> kSixteenths{6, 8, 10, 12, 14, 15};
@@ -64,7 +66,8 @@ void MemoryBudget::evict_stalled_connections() {
   uint64_t stalled_bytes = 0;
   for (MemoryAccount* account : accounts_) {
     account->measure_stall(kStallCheckInterval);
-    has_blocked_connection |= account->tier_ && account->output_bytes_ == 0;
+    has_blocked_connection |=
+        (account->tier_ || account->awaits_first_lease()) && account->output_bytes_ == 0;
     if (account->stall_timer_.has_exceeded(kStallTimeout) && !account->is_evicted_) {
       stalled_accounts.push_back(account);
       stalled_bytes += account->get_general_bytes();
@@ -103,7 +106,7 @@ MemoryAccount::~MemoryAccount() {
   set_tier(std::nullopt);
   budget_.transfer_bytes_ -= transfer_bytes_;
   budget_.limited_bytes_ -= limited_output_bytes_;
-  budget_.release_general_bytes(get_general_bytes());
+  budget_.release_general_bytes(get_general_bytes() + held_request_bytes_);
 }
 
 void MemoryAccount::add_transfer(uint64_t bytes) {
@@ -176,11 +179,17 @@ void MemoryAccount::set_output_bytes(uint64_t bytes, bool is_limited) {
   budget_.release_general_bytes(old_general_bytes);
 }
 
+bool MemoryAccount::awaits_first_lease() const {
+  return !lease_flows_.empty() && std::ranges::all_of(lease_flows_, [](const auto& entry) {
+    return entry.second.leased_bytes == 0;
+  });
+}
+
 void MemoryAccount::measure_stall(Duration interval) {
   if (output_bytes_ > 0) update_output();
   // The transfers of a connection that waits for memory are stalled only if they could be the
   // cause.
-  const bool awaits_input = reserved_bytes_ + transfer_bytes_ > 0 &&
+  const bool awaits_input = reserved_bytes_ + transfer_bytes_ > 0 && !awaits_first_lease() &&
                             (!is_waiting() || budget_.transfer_bytes_ > budget_.thresholds_[1]);
   if (progress_bytes_ >= kMinProgressBytes || (output_bytes_ == 0 && !awaits_input)) {
     stall_timer_.record_activity();

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <list>
+#include <map>
 
 #include "base/error.h"
 #include "base/logger.h"
@@ -10,7 +11,14 @@
 
 namespace pairstore {
 
+class BufferLease;
 class MemoryAccount;
+
+// See BufferLease.
+struct LeaseFlow {
+  uint64_t leased_bytes = 0;
+  std::list<BufferLease*> waiting_leases;
+};
 
 // The bookkeeping of one request in the front end and the pool.
 inline constexpr uint64_t kRequestOverheadBytes = 512;
@@ -88,6 +96,7 @@ class MemoryBudget {
   void drop_requests();
 
  private:
+  friend class BufferLease;
   friend class MemoryAccount;
 
   // A connection of tier N may hold kMaxConnectionBytes / 4^N, and reserve while the general share
@@ -113,11 +122,14 @@ class MemoryBudget {
   uint64_t general_request_bytes_ = 0;  // Part of general_bytes_.
   uint64_t limited_request_bytes_ = 0;  // Part of limited_bytes_.
   uint64_t transfer_bytes_ = 0;         // Part of general_bytes_.
+  uint64_t leased_bytes_ = 0;           // Part of transfer_bytes_.
+  std::list<LeaseFlow*> waiting_flows_;
   std::list<MemoryAccount*> accounts_;
   // By tier, in the order of their arrival.
   std::array<std::list<MemoryAccount*>, kTierCount> waiting_accounts_;
   uint64_t waiting_count_ = 0;
   uint64_t eviction_count_ = 0;
+  std::unique_ptr<Timer> lease_timer_;
   PeriodicTimer tick_timer_;
 };
 
@@ -173,11 +185,27 @@ class MemoryAccount {
   // Call after the reply to a request of the limited share has been queued. It stays in that share.
   void add_limited_reply() { update_output(/*is_limited=*/true); }
   void drop_requests() { remove_request(request_bytes_); }
+  // These charge a request to the budget until it is passed to the RequestRouter.
+  void add_held_request(uint64_t bytes) {
+    held_request_bytes_ += bytes;
+    budget_.general_bytes_ += bytes;
+  }
+  void remove_held_request(uint64_t bytes) {
+    held_request_bytes_ -= bytes;
+    budget_.release_general_bytes(bytes);
+  }
 
   // For the buffer of a request that arrives in parts, between other requests. It does not count
   // toward the connection's tier, because its rest may follow a request that waits for memory.
   void add_transfer(uint64_t bytes);
   void remove_transfer(uint64_t bytes);
+  // True if a transfer may keep its first bytes until it gets a BufferLease for the rest. is_first
+  // if the connection has no other.
+  [[nodiscard]] bool can_hold_partial_transfer(bool is_first) const {
+    return budget_.transfer_bytes_ - budget_.leased_bytes_ <= budget_.thresholds_[is_first ? 1 : 0];
+  }
+  // For work that needs no reservation.
+  void record_progress(uint64_t bytes) { progress_bytes_ += bytes; }
 
   // Call after any other change of the output.
   void update_output(bool is_limited = false) {
@@ -187,8 +215,11 @@ class MemoryAccount {
   }
 
  private:
+  friend class BufferLease;
   friend class MemoryBudget;
 
+  // True if it waits for a BufferLease, and has none.
+  [[nodiscard]] bool awaits_first_lease() const;
   [[nodiscard]] uint64_t get_held_bytes() const { return request_bytes_ + output_bytes_; }
   [[nodiscard]] uint64_t get_general_bytes() const {
     return reserved_bytes_ + transfer_bytes_ + output_bytes_ - limited_output_bytes_;
@@ -210,10 +241,12 @@ class MemoryAccount {
   Options options_;
   std::list<MemoryAccount*>::iterator entry_;
   uint64_t request_bytes_ = 0;
+  uint64_t held_request_bytes_ = 0;
   uint64_t reserved_bytes_ = 0;
   uint64_t transfer_bytes_ = 0;
   uint64_t output_bytes_ = 0;
-  uint64_t limited_output_bytes_ = 0;  // Part of output_bytes_.
+  uint64_t limited_output_bytes_ = 0;          // Part of output_bytes_.
+  std::map<uint32_t, LeaseFlow> lease_flows_;  // By flow ID.
 
   uint64_t requested_bytes_ = 0;  // Of the refused reservation.
   std::optional<size_t> tier_;    // Of the list that has waiting_entry_.

@@ -140,6 +140,12 @@ void Session::handle_command(const Pdu& pdu) {
   } else if (pdu.data.size() > (header.has_flag(kWriteFlag) ? command.expected_size : 0)) {
     connection_.send_rejection(header, RejectReason::kProtocolError);
     connection_.close(fmt::format("a command has {} bytes of unexpected data", pdu.data.size()));
+  } else if (needs_transfer(header) && !pdu.data.empty() && !transfers_.can_hold_immediate_data()) {
+    // It cannot wait in the socket, because the data of earlier commands may follow it there.
+    send_response(command,
+                  {.status = transfers_.is_empty() ? scsi::StatusCode::kBusy
+                                                   : scsi::StatusCode::kTaskSetFull},
+                  0);
   } else if (needs_transfer(header)) {
     transfers_.add_command(command, pdu.data);
   } else {

@@ -11,17 +11,17 @@ constexpr size_t kMaxActiveTransferCount = 16;
 }  // namespace
 
 void WriteTransfers::add_command(const scsi::Command& command, ByteSpan immediate_data) {
-  waiting_.push_back({.command = command, .data = copy_bytes(immediate_data)});
-  charge_memory(waiting_.back(), immediate_data.size());
+  waiting_.push_back({.command = command,
+                      .data = copy_bytes(immediate_data),
+                      .charged_bytes = immediate_data.size()});
+  connection_.get_account().add_transfer(immediate_data.size());
   start_transfers();
 }
 
 uint64_t WriteTransfers::get_pdu_bytes(const Header& header) const {
   const auto transfer =
       std::ranges::find(active_, header.transfer_tag.value(), &Transfer::transfer_tag);
-  if (transfer == active_.end()) return kRequestOverheadBytes + header.data_size;
-  // The first PDU reserves the memory of the later ones.
-  return transfer->is_fully_charged ? 0 : scsi::get_command_bytes(transfer->command);
+  return transfer == active_.end() ? kRequestOverheadBytes + header.data_size : 0;
 }
 
 std::optional<scsi::Command> WriteTransfers::handle_data_out(const Pdu& pdu) {
@@ -42,8 +42,6 @@ std::optional<scsi::Command> WriteTransfers::handle_data_out(const Pdu& pdu) {
   ++transfer->next_data_number;
   const bool is_only_pdu = pdu.data.size() == transfer->command.expected_size;
   if (!is_only_pdu) {
-    transfer->is_fully_charged = true;
-    charge_memory(*transfer, scsi::get_command_bytes(transfer->command));
     transfer->data.reserve(transfer->command.expected_size);
     append_bytes(transfer->data, pdu.data);
   }
@@ -87,17 +85,18 @@ bool WriteTransfers::has_command(uint32_t tag) const {
   return std::ranges::any_of(active_, has_tag) || std::ranges::any_of(waiting_, has_tag);
 }
 
-void WriteTransfers::charge_memory(Transfer& transfer, uint64_t total_bytes) {
-  connection_.get_account().add_transfer(total_bytes - transfer.charged_bytes);
-  transfer.charged_bytes = total_bytes;
-}
-
 void WriteTransfers::start_transfers() {
   const size_t max_count =
       connection_.get_account().has_full_allowance() ? kMaxActiveTransferCount : 1;
   while (!waiting_.empty() && active_.size() < max_count) {
     active_.splice(active_.end(), waiting_, waiting_.begin());
-    request_burst(active_.back());
+    Transfer& transfer = active_.back();
+    const uint64_t total_bytes = std::max<uint64_t>(scsi::get_command_bytes(transfer.command),
+                                                    transfer.command.expected_size);
+    transfer.lease = std::make_unique<BufferLease>(connection_.get_account(), /*flow_id=*/0,
+                                                   total_bytes - transfer.charged_bytes,
+                                                   [this, &transfer] { request_burst(transfer); });
+    if (transfer.lease->is_granted()) request_burst(transfer);
   }
 }
 

@@ -18,6 +18,11 @@ class WriteTransfers {
   WriteTransfers(Connection& connection, CompletionCallback on_complete)
       : connection_(connection), on_complete_(std::move(on_complete)) {}
 
+  // False if the memory budget has no space for a further command's immediate data.
+  [[nodiscard]] bool can_hold_immediate_data() const {
+    return connection_.get_account().can_hold_partial_transfer(/*is_first=*/is_empty());
+  }
+  [[nodiscard]] bool is_empty() const { return active_.empty(); }
   // Requires less immediate_data than the command expects.
   void add_command(const scsi::Command& command, ByteSpan immediate_data);
   // Returns the memory to reserve for a Data-Out PDU.
@@ -36,16 +41,15 @@ class WriteTransfers {
   struct Transfer {
     scsi::Command command;
     Bytes data;
-    uint64_t charged_bytes = 0;
-    bool is_fully_charged = false;  // From its first Data-Out PDU on.
+    uint64_t charged_bytes = 0;          // For its immediate data.
+    std::unique_ptr<BufferLease> lease;  // For the rest. The first R2T follows its grant.
     bool has_failed = false;
-    uint32_t transfer_tag = 0;  // This and the following are of its last R2T.
+    uint32_t transfer_tag = kReservedTag;  // This and the following are of its last R2T.
     uint32_t request_count = 0;
     uint32_t burst_end = 0;
     uint32_t next_data_number = 0;
   };
 
-  void charge_memory(Transfer& transfer, uint64_t total_bytes);
   void start_transfers();
   void request_burst(Transfer& transfer);
 

@@ -153,7 +153,9 @@ void read_sectors(Task& task, LogicalUnit& unit, ByteSpan /*data*/) {
   if (range.count <= kMaxTransferSectorCount) {
     task.submit_request(range.make_request(HostOpcode::kRead));
   } else {
-    submit_parts(task, {HostOpcode::kRead, {range}, task.retain_data(Bytes(range.get_size()))});
+    task.allocate_buffer(range.get_size(), [&task, range](MutableByteSpan buffer) {
+      submit_parts(task, {HostOpcode::kRead, {range}, buffer});
+    });
   }
 }
 

@@ -146,10 +146,11 @@ uint64_t get_command_bytes(const Command& command) {
   const CommandType* type = find_command_type(command.cdb);
   const CommandHandler handler = type == nullptr ? nullptr : type->execute;
   const uint64_t data_bytes = std::min(command.expected_size, kMaxCommandDataSize);
-  // A read has whole blocks, and its length need not be the expected one.
+  // A read has whole blocks, and its length need not be the expected one. One that needs several
+  // requests has a BufferLease too.
   if (handler == read_sectors) {
-    return kRequestOverheadBytes + std::max(data_bytes, get_transfer_size(command.cdb)) +
-           kBlockSize;
+    const uint64_t read_bytes = std::max(data_bytes, get_transfer_size(command.cdb));
+    return kRequestOverheadBytes + std::min<uint64_t>(read_bytes, kMaxTransferSize) + kBlockSize;
   }
   if (handler == compare_and_write || handler == or_write_sectors) {
     return kRequestOverheadBytes + data_bytes +

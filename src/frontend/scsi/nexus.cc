@@ -23,6 +23,9 @@ std::optional<Response> check_command(Nexus& nexus, LogicalUnit& unit, const Cdb
   const bool is_exempt = type != nullptr && type->access == CommandAccess::kTarget;
   if (!is_exempt) {
     if (unit.volume_id == 0) return make_sense_response(SenseCode::kLunNotSupported);
+    if (unit.has_withheld_capacity && !nexus.check_capacity(unit)) {
+      queue_unit_attention(unit, SenseCode::kCapacityChanged);
+    }
     if (!unit.unit_attentions.empty()) return make_sense_response(nexus.take_unit_attention(unit));
   }
   if (type == nullptr) return refuse_unknown_command(cdb);
@@ -131,7 +134,8 @@ void Nexus::execute_command(const Command& command, ByteSpan data) {
   if (is_first && can_start(task)) {
     start_task(task, data);
   } else {
-    task.retain_data(copy_bytes(data));
+    // get_command_bytes() does not cover data that a host sends with a read.
+    task.retain_data(data.size() <= get_command_bytes(command) ? copy_bytes(data) : Bytes());
   }
 }
 
@@ -287,6 +291,11 @@ std::optional<Response> Nexus::check_access_state() const {
   if (state == AccessState::kOptimized) return std::nullopt;
   return make_sense_response(state == AccessState::kStandby ? SenseCode::kStandbyState
                                                             : SenseCode::kStateTransition);
+}
+
+std::optional<Response> Nexus::check_capacity(LogicalUnit& unit) {
+  unit.has_withheld_capacity = !port_.get_options().pool.is_view_current();
+  return unit.has_withheld_capacity ? check_access_state() : std::nullopt;
 }
 
 proto::Registrant Nexus::get_registrant() const {

@@ -92,6 +92,8 @@ class Nexus {
   SenseCode take_unit_attention(LogicalUnit& unit);
   // Returns the response to a command that needs the pool, unless the port can execute it.
   [[nodiscard]] std::optional<Response> check_access_state() const;
+  // Returns the response to a command that reports the unit's size, if that may be out of date.
+  std::optional<Response> check_capacity(LogicalUnit& unit);
 
   // Returns a unit whose volume_id is 0 if the LUN has no volume.
   LogicalUnit& get_unit(uint64_t lun_field);

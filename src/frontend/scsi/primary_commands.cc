@@ -117,7 +117,8 @@ void sense_mode(Task& task, LogicalUnit& unit, ByteSpan /*data*/) {
   DataBuilder data(4 * length_size);
   // WP and DPOFUA.
   data.set_field(length_size + 1, 1, unit.volume.is_read_only ? 0x90 : 0x10);
-  if (!cdb.has_bits(1, 0x08)) {
+  // The block descriptor is optional.
+  if (!cdb.has_bits(1, 0x08) && !task.get_nexus().check_capacity(unit)) {
     const bool is_long = length_size == 2 && cdb.has_bits(1, 0x10);
     const DataBuilder descriptor = build_block_descriptor(unit.get_sector_count(), is_long);
     if (is_long) data.set_field(4, 1, 1);
@@ -164,6 +165,10 @@ void start_or_stop_unit(Task& task, LogicalUnit& /*unit*/, ByteSpan /*data*/) {
 }
 
 void read_capacity(Task& task, LogicalUnit& unit, ByteSpan /*data*/) {
+  if (const auto refusal = task.get_nexus().check_capacity(unit)) {
+    task.complete(*refusal);
+    return;
+  }
   const uint64_t last_sector = unit.get_sector_count() - 1;
   DataBuilder data;
   if (task.get_cdb().get_size() == 10) {

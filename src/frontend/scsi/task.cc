@@ -11,6 +11,19 @@ MutableByteSpan Task::retain_data(Bytes data) {
   return data_;
 }
 
+void Task::allocate_buffer(uint64_t size, Callback<MutableByteSpan> on_buffer) {
+  MemoryAccount& account = nexus_.transport_.get_account();
+  account.remove_transfer(std::exchange(charged_bytes_, 0));
+  continuation_ = [this, size, on_buffer = std::move(on_buffer)]() mutable {
+    on_buffer(retain_data(Bytes(size)));
+  };
+  const auto resume_task = [this] {
+    nexus_.continue_task(*this, std::exchange(continuation_, nullptr));
+  };
+  stage_ = Stage::kAllocating;
+  if (lease_.emplace(account, volume_id_, size, resume_task).is_granted()) resume_task();
+}
+
 void Task::complete(const Response& response) { nexus_.finish_task(*this, response); }
 
 void Task::complete(const DataBuilder& data, uint64_t allocation_length) {
@@ -52,6 +65,7 @@ void Task::submit_step(HostRequest request, ByteSpan payload, Callback<ByteSpan>
 void Task::submit_fallible_step(HostRequest request, ByteSpan payload,
                                 Callback<const Result<ByteSpan>&> on_result) {
   charge_memory();  // The later steps have no reservation.
+  nexus_.transport_.get_account().record_progress(request.length);
   auto on_reply = [this, on_result = std::move(on_result)](const Result<ByteSpan>& result) mutable {
     if (!result && result.error().code == ErrorCode::kNotOwner) {
       handle_error(result.error());

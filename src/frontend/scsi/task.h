@@ -4,6 +4,7 @@
 #include <set>
 
 #include "frontend/access_view.h"
+#include "frontend/buffer_lease.h"
 #include "frontend/scsi/path_probe.h"
 #include "frontend/scsi/scsi_protocol.h"
 
@@ -33,7 +34,8 @@ struct LogicalUnit {
   MappedVolume volume;
   std::vector<SenseCode> unit_attentions;  // In the order in which they are reported.
   PathProbe probe;
-  bool is_addressed = false;  // The host has sent it a command other than REPORT LUNS.
+  bool has_withheld_capacity = false;  // See Nexus::check_capacity().
+  bool is_addressed = false;           // The host has sent it a command other than REPORT LUNS.
 };
 
 // A command from its arrival to its response. Each function that completes the task or submits a
@@ -52,6 +54,10 @@ class Task {
   void set_data_out_size(uint64_t size) { data_out_size_ = size; }
   // Returns the same bytes, valid for the lifetime of the task or until the next call.
   MutableByteSpan retain_data(Bytes data);
+
+  // Calls on_buffer with a buffer of size bytes, as from retain_data(), once the memory budget has
+  // space for it. on_buffer must continue the task.
+  void allocate_buffer(uint64_t size, Callback<MutableByteSpan> on_buffer);
 
   void complete(const Response& response = {});
   void complete(SenseCode code) { complete(make_sense_response(code)); }
@@ -73,6 +79,7 @@ class Task {
 
   enum class Stage : uint8_t {
     kWaiting,     // For the port, the pool session or an ordered task.
+    kAllocating,  // Waits in allocate_buffer().
     kExecuting,   // A request is in the pool, or the handler is running.
     kContinuing,  // Has a continuation for the event loop.
   };
@@ -90,6 +97,7 @@ class Task {
   bool is_abort_reported_ = false;
   uint64_t data_out_size_ = 0;
   uint64_t charged_bytes_ = 0;
+  std::optional<BufferLease> lease_;
   Bytes data_;
   Callback<> continuation_;
 };

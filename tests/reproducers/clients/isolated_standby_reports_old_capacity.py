@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """READ CAPACITY never returns a size from before a resize that has completed.
 
 The standby is cut off from every node, but its iSCSI host still reaches it. The volume grows from

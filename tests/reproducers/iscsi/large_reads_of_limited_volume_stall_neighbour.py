@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """Large reads of a limited volume stall other volumes, and never complete.
 
 Promise: a volume limit delays only that volume, a neighbour's large requests do not stall a

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """Writes that need an R2T deadlock the memory budget, and healthy hosts are evicted.
 
 Promise: after a takeover, hundreds of hosts resend their writes at once, and requests stall for at

@@ -304,5 +304,21 @@ TEST_F(IscsiCommandTest, AnAbandonedComparisonUnlocksItsRange) {
   EXPECT_EQ(read_block_natively(), 'b');
 }
 
+class IscsiBufferTest : public IscsiFixture {};
+
+TEST_F(IscsiBufferTest, LargeTransfersBeyondTheMemoryBudgetAllComplete) {
+  constexpr size_t kCommandCount = 16;
+  CommandRequest write = make_write(0, fill_bytes('a', 4 * kMiB));
+  write.max_immediate_size = 64 * kKiB;
+  const std::array paths{log_in(), log_in(), log_in()};
+  std::vector<uint32_t> tags;
+  for (size_t index = 0; index < kCommandCount * paths.size(); ++index) {
+    tags.push_back(paths[index % paths.size()]->submit_command(write));
+  }
+  for (size_t index = 0; index < tags.size(); ++index) {
+    ASSERT_EQ(wait_for_result(paths[index % paths.size()], tags[index]).status, StatusCode::kGood);
+  }
+}
+
 }  // namespace
 }  // namespace pairstore::iscsi
