@@ -10,6 +10,10 @@
 namespace pairstore {
 namespace {
 
+int64_t get_clock_nanoseconds(const proto::Event& event) {
+  return event.unix_nanoseconds() - event.clock_offset_nanoseconds();
+}
+
 Json describe_event(const PoolLocator& pool, const std::string& controller_name,
                     const proto::Event& event) {
   Json phases = Json::array();
@@ -17,7 +21,7 @@ Json describe_event(const PoolLocator& pool, const std::string& controller_name,
     phases.push_back(
         {{"name", phase.name()}, {"duration_ms", to_milliseconds(Duration(phase.nanoseconds()))}});
   }
-  const absl::Time time = absl::FromUnixNanos(event.unix_nanoseconds());
+  const absl::Time time = absl::FromUnixNanos(get_clock_nanoseconds(event));
   return {{"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", time, absl::UTCTimeZone())},
           {"type", event.type()},
           {"level", event.level()},
@@ -75,7 +79,7 @@ Task<> EventReader::fetch_source_events(Runtime& runtime, Source& source, Batch&
   for (const proto::Event& event : reply->events()) {
     source.last_unix_nanoseconds = std::max(source.last_unix_nanoseconds, event.unix_nanoseconds());
     if (!event_types_.empty() && std::ranges::count(event_types_, event.type()) == 0) continue;
-    batch.events.emplace(event.unix_nanoseconds(), describe_event(source.pool, name, event));
+    batch.events.emplace(get_clock_nanoseconds(event), describe_event(source.pool, name, event));
     if (batch.events.size() > batch.limit) batch.events.erase(batch.events.begin());
   }
 }

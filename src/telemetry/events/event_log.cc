@@ -6,9 +6,11 @@ void EventLog::append_event(const LogRecord& record) {
   const std::scoped_lock lock(mutex_);
   has_changed_ = true;
   change_condition_.notify_one();
-  last_unix_time_ = std::max(get_unix_time_(), last_unix_time_ + Duration(1));
+  const Duration unix_time = get_unix_time_();
+  last_unix_time_ = std::max(unix_time, last_unix_time_ + Duration(1));
   proto::Event& event = add_event(std::string(record.event_type));
   event.set_unix_nanoseconds(last_unix_time_.count());
+  event.set_clock_offset_nanoseconds((last_unix_time_ - unix_time).count());
   event.set_type(std::string(record.event_type));
   event.set_level(std::string(record.level));
   event.set_message(record.message.substr(0, kMaxMessageLength));
@@ -27,9 +29,9 @@ proto::Event& EventLog::add_event(const std::string& type) {
 
 void EventLog::restore_events(const proto::EventList& saved) {
   const std::scoped_lock lock(mutex_);
-  last_unix_time_ = get_unix_time_();
   for (const proto::Event& event : saved.events()) {
-    if (event.unix_nanoseconds() <= last_unix_time_.count()) add_event(event.type()) = event;
+    last_unix_time_ = std::max(last_unix_time_, Duration(event.unix_nanoseconds()));
+    add_event(event.type()) = event;
   }
 }
 

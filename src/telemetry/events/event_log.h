@@ -21,8 +21,7 @@ class EventLog final : public EventSink {
       : get_unix_time_(std::move(get_unix_time)) {}
 
   void append_event(const LogRecord& record) override;
-  // Call before append_event(). Omits events from the future, which would hide later ones from a
-  // reader that follows the log.
+  // Call before append_event().
   void restore_events(const proto::EventList& saved);
   // Blocks until earliest_time has passed and an event has been appended since the last call.
   // After a stop request it returns at once, with false if there is no such event.

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A step of the wall clock disturbs no I/O, and recorded events survive a restart.
 
 The controllers, the shelves and the gateway run with libfaketime. Their clocks step one day ahead

@@ -51,6 +51,18 @@ TEST_F(EventLogTest, ReaderMissesNothingWhenTheClockStepsBack) {
   EXPECT_EQ(events.front().message(), "second");
 }
 
+TEST_F(EventLogTest, RestoredEventFromTheFutureIsKeptAndHidesNoLaterOne) {
+  proto::EventList saved;
+  saved.add_events()->set_unix_nanoseconds(Duration(200s).count());
+  events_.restore_events(saved);
+  logger_.make_event_logger("mirror").log_info("later");
+  EXPECT_EQ(events_.list_events_after({}).size(), 2);
+  const auto events = events_.list_events_after(200s);
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0].unix_nanoseconds() - events[0].clock_offset_nanoseconds(),
+            unix_time_.count());
+}
+
 TEST_F(EventLogTest, LogLineEscapesTheMessage) {
   const std::array phases{Phase{"fence", 1500us}};
   logger_.make_event_logger("takeover").log_phases(phases, "{}", "\",\"level\":\"x\n\x1b\xff");
