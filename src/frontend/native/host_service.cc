@@ -70,6 +70,7 @@ void HostService::add_connection(std::unique_ptr<Connection> connection, bool is
       .on_drain = [&host] { host.account->update_output(); },
       .admit_frame =
           [&host](const FrameHeader& header, ByteSpan body) {
+            host.is_receiving_frame = body.size() < header.body_size;
             return host.account->try_reserve(get_frame_bytes(header, body));
           },
   });
@@ -199,8 +200,11 @@ void HostService::handle_tick() {
   for (auto& [connection_id, host] : hosts_) {
     apply_credential_aliases(host);
     host.inactivity.add_tick(settings_.heartbeat_interval);
-    // The keepalives of a host that waits for admission are unread, so answer them unprompted.
-    if (host.account->is_waiting() && host.connection->get_queued_bytes() == 0) {
+    // The keepalives of a host that waits for admission, or sends a large frame on a slow link, are
+    // unread, so answer them unprompted.
+    const bool is_delayed = std::exchange(host.is_receiving_frame, false) &&
+                            host.inactivity.has_exceeded(settings_.heartbeat_interval);
+    if ((is_delayed || host.account->is_waiting()) && host.connection->get_queued_bytes() == 0) {
       host.inactivity.record_activity();
       send_announcement(host);
       host.channel->submit_request(

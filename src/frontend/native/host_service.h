@@ -34,6 +34,7 @@ class HostService final : public FrontEnd {
     std::string peer_address;  // Empty if the partner relays the connection.
     std::unique_ptr<MemoryAccount> account;
     InactivityTimer inactivity;
+    bool is_receiving_frame = false;  // The last input was part of one, and followed the last tick.
     uint64_t host_table_change_count = 0;  // When the credential was last checked.
   };
 

@@ -44,8 +44,7 @@ void RelayService::forward_frames(std::list<Relay>::iterator relay, Connection& 
           .max_bytes = kMaxQueuedBytes});
   source.set_callbacks({
       .on_frame =
-          [relay, &source, &destination, &account](FrameType type, ByteSpan body) {
-            relay->inactivity.record_activity();
+          [&source, &destination, &account](FrameType type, ByteSpan body) {
             ByteSpan payload = body;
             const auto request = consume_struct<HostRequest>(payload);
             const bool opens_session = type == FrameType::kHostRequest && request &&
@@ -60,7 +59,8 @@ void RelayService::forward_frames(std::list<Relay>::iterator relay, Connection& 
       .on_close = [this, relay](const Error& /*error*/) { relays_.erase(relay); },
       .on_drain = [&reverse_account] { reverse_account->update_output(); },
       .admit_frame =
-          [&account](const FrameHeader& header, ByteSpan /*body*/) {
+          [relay, &account](const FrameHeader& header, ByteSpan /*body*/) {
+            relay->inactivity.record_activity();
             return account->try_reserve(sizeof(header) + header.body_size);
           },
   });

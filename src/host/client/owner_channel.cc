@@ -13,6 +13,9 @@ namespace {
 constexpr int kTicksPerHostTimeout = 4;
 constexpr Duration kMinReconnectDelay = std::chrono::milliseconds(2);
 constexpr Duration kMaxReconnectDelay = std::chrono::milliseconds(250);
+// Multiples of detection.host_timeout.
+constexpr int kStableConnectionTimeouts = 4;
+constexpr int kMaxAvoidanceExponent = 4;
 
 }  // namespace
 
@@ -97,21 +100,31 @@ void OwnerChannel::connect_path(Path& path, size_t first_hop_index, Service serv
   path.connection = open_connection(runtime_, runtime_, endpoint, service);
   path.connection->set_callbacks(
       {.on_frame = [this, &path](FrameType type, ByteSpan body) { handle_frame(path, type, body); },
-       .on_close = [this, &path](const Error& error) { handle_close(path, error); }});
+       .on_close = [this, &path](const Error& error) { handle_close(path, error); },
+       // On a slow link, one large reply can take longer than detection.host_timeout.
+       .admit_frame =
+           [&path](const FrameHeader& /*header*/, ByteSpan /*received_body*/) {
+             path.connection_inactivity.record_activity();
+             path.path_inactivity.record_activity();
+             return true;
+           }});
+  path.connect_time = runtime_.get_time();
   path.connection_inactivity.record_activity();
 }
 
 void OwnerChannel::reconnect_path(Path& path) {
-  if (&path == &paths_[kRelayPathIndex]) {
+  const Path& relay = paths_[kRelayPathIndex];
+  if (&path == &relay) {
     update_relay();
+  } else if (relay.connection && relay.controller_index == path.controller_index &&
+             runtime_.get_time() < path.avoidance_end_time) {
+    path.reconnect_timer->start(kMaxReconnectDelay);
   } else {
     connect_path(path, path.controller_index, Service::kHost);
   }
 }
 
 void OwnerChannel::handle_frame(Path& path, FrameType type, ByteSpan body) {
-  path.connection_inactivity.record_activity();
-  path.path_inactivity.record_activity();
   if (type == FrameType::kHostReply) {
     if (const auto reply = consume_struct<HostReply>(body)) {
       // A request that was sent on another path is resent to the owner, which answers it too.
@@ -223,6 +236,7 @@ void OwnerChannel::handle_tick() {
     path.connection_inactivity.add_tick(interval);
     if (!path.connection) continue;
     if (path.connection_inactivity.has_exceeded(host_timeout_)) {
+      if (&path == owner_path_) record_owner_timeout(path);
       handle_close(path, {ErrorCode::kTimeout,
                           fmt::format("no answer for {}", format_duration(host_timeout_))});
     } else if (path.announcement) {
@@ -230,6 +244,16 @@ void OwnerChannel::handle_tick() {
     }
   }
   if (!is_closed_) update_relay();
+}
+
+// A path that drops only large packets completes each handshake, and then times out again. From
+// the second timeout on, the relay replaces it for a time that doubles.
+void OwnerChannel::record_owner_timeout(Path& path) const {
+  const TimePoint now = runtime_.get_time();
+  if (now - path.connect_time > kStableConnectionTimeouts * host_timeout_) path.timeout_count = 0;
+  if (++path.timeout_count < 2) return;
+  path.avoidance_end_time =
+      now + (1 << std::min(path.timeout_count, kMaxAvoidanceExponent)) * host_timeout_;
 }
 
 void OwnerChannel::select_owner_path(bool is_new_epoch) {

@@ -72,6 +72,9 @@ class OwnerChannel {
     InactivityTimer path_inactivity;  // Continues across connections.
     Duration reconnect_delay{};
     std::unique_ptr<Timer> reconnect_timer;
+    int timeout_count = 0;  // Of its recent connections, while they were the path to the owner.
+    TimePoint connect_time;
+    TimePoint avoidance_end_time;  // Until then it stays closed while a relay replaces it.
   };
 
   void connect_path(Path& path, size_t first_hop_index, Service service);
@@ -82,6 +85,7 @@ class OwnerChannel {
   void handle_close(Path& path, const Error& error);
   [[nodiscard]] Status check_handshakes() const;
   void handle_tick();
+  void record_owner_timeout(Path& path) const;
   void send_keepalive(const Path& path) const;
   void select_owner_path(bool is_new_epoch);
   void update_relay();

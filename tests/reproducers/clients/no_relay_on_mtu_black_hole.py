@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """An NBD host that cannot reach the owner is relayed by the partner after about 2 s.
 
 Four hosts with their own addresses write to one pool. The path from one of them to the owner starts

@@ -1,9 +1,8 @@
-# Known issue: shows in some runs.
 """A slow path delays requests, and they resume by themselves.
 
-The path from the controllers to one host carries 800 kbit/s without loss, so 256 KiB take 2.7 s.
-The host reads 256 KiB once.
---control reads the same bytes in four requests of 64 KiB.
+One host's path to the controllers carries 800 kbit/s without loss, so 256 KiB take 2.7 s.
+The host reads 256 KiB once, and then writes them.
+--control transfers the same bytes in four requests of 64 KiB.
 """
 
 import subprocess
@@ -22,9 +21,7 @@ def run_case(stack, directory):
     subprocess.run("ip link set lo mtu 1500 gso_max_segs 1", shell=True, check=True)
     cluster = start_cluster(stack, directory)
     cluster.create_volume("records")
-    set_packet_filter(
-        f"meta skgid {GROUP_ID} ct mark set 1", "ct mark 1 ct direction reply meta priority set 1:1"
-    )
+    set_packet_filter(f"meta skgid {GROUP_ID} ct mark set 1", "ct mark 1 meta priority set 1:1")
     host = register_host(cluster, "db1", "records").with_prefix(make_group_prefix(GROUP_ID))
     start_gateway(stack, host, "records", directory / "nbd.sock")
     client = connect_nbd(directory / "nbd.sock", "records")
@@ -39,12 +36,13 @@ def run_case(stack, directory):
     )
     size = TOTAL_SIZE // 4 if IS_CONTROL else TOTAL_SIZE
     start_time = time.monotonic()
-    for offset in range(0, TOTAL_SIZE, size):
-        cookie = client.aio_pread(nbd.Buffer(size), offset)
-        while not client.aio_command_completed(cookie):
-            if time.monotonic() - start_time > TIMEOUT_SECONDS:
-                return True, f"the read is unanswered after {TIMEOUT_SECONDS} s"
-            client.poll(100)
+    for name, submit_request in (("read", client.aio_pread), ("write", client.aio_pwrite)):
+        for offset in range(0, TOTAL_SIZE, size):
+            cookie = submit_request(nbd.Buffer(size), offset)
+            while not client.aio_command_completed(cookie):
+                if time.monotonic() - start_time > TIMEOUT_SECONDS:
+                    return True, f"the {name} is unanswered after {TIMEOUT_SECONDS} s"
+                client.poll(100)
     duration = time.monotonic() - start_time
     return duration > 15, f"the bytes arrived after {duration:.1f} s"
 

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A native or NBD host that cannot reach the owner is relayed by the partner after about 2 s.
 
 The network uses jumbo frames. The route between one host and the owner starts to drop packets above
