@@ -28,6 +28,8 @@ class Runtime : public Clock, public Network, public FileSystem {
   virtual void request_real_time_priority() {}
   // Applies to the streams that are created afterwards. No method of Stream changes its contract.
   virtual void enable_io_threads(IoThreadOptions /*options*/) {}
+  // True until the first lookup of address's host name, which this call may start, has ended.
+  virtual bool is_first_lookup_pending(const Address& /*address*/) { return false; }
   // Covers the TCP connections that this loop has opened, and some or all that it has accepted.
   virtual std::vector<ConnectionSample> sample_connections() { return {}; }
   // Covers the TCP connections of all threads. A sum may fall when a connection closes.

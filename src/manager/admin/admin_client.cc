@@ -8,6 +8,18 @@
 namespace pairstore {
 namespace {
 
+// glibc waits 5 s for each of up to three name servers.
+constexpr Duration kNameLookupTimeout = std::chrono::seconds(11);
+constexpr Duration kNameLookupPollInterval = std::chrono::milliseconds(5);
+
+// A slow name server must not use up a request's timeout, or the node would be reported as down.
+Task<> wait_for_name_lookup(Runtime& runtime, Address address) {
+  const TimePoint deadline = runtime.get_time() + kNameLookupTimeout;
+  while (runtime.is_first_lookup_pending(address) && runtime.get_time() < deadline) {
+    co_await sleep_for(runtime, kNameLookupPollInterval);
+  }
+}
+
 Result<proto::AdminReply> parse_reply(const std::string& controller_name, FrameType type,
                                       ByteSpan body) {
   std::optional<proto::AdminReply> reply = parse_message<proto::AdminReply>(body);
@@ -26,6 +38,7 @@ Task<Result<proto::AdminReply>> send_admin_request(Runtime& runtime, PoolLocator
                                                    size_t controller_index,
                                                    proto::AdminRequest request, Duration timeout) {
   const Endpoint endpoint = get_controller_endpoint(pool, controller_index);
+  co_await wait_for_name_lookup(runtime, endpoint.address);
   Result<proto::AdminReply> result =
       make_error(ErrorCode::kTimeout, "{} at {} did not answer within {}", endpoint.node_name,
                  endpoint.address.to_string(), format_duration(timeout));
@@ -54,6 +67,7 @@ Task<Result<proto::AdminReply>> send_admin_request(Runtime& runtime, PoolLocator
 
 Task<Result<proto::ShelfState>> send_shelf_request(Runtime& runtime, PoolLocator pool,
                                                    size_t shelf_index, ShelfRequest request) {
+  co_await wait_for_name_lookup(runtime, get_shelf_endpoint(pool, shelf_index).address);
   Result<proto::ShelfState> result;
   Condition finished(runtime);
   ShelfClient shelf(runtime, pool, shelf_index, std::nullopt);

@@ -19,6 +19,12 @@ void Resolver::resolve(const Address& address, ResultCallback on_result) {
   }
 }
 
+bool Resolver::is_first_lookup_pending(const Address& address) {
+  if (!cache_.contains(address)) resolve(address, [](const Result<SocketAddresses>& /*result*/) {});
+  const auto entry = cache_.find(address);
+  return entry != cache_.end() && !entry->second.has_finished_lookup;
+}
+
 void Resolver::start_lookup(const Address& address) try {
   // Detached, because getaddrinfo() cannot be cancelled and must not delay a shutdown.
   std::thread([this, address, loop_queue = loop_queue_] {
@@ -37,6 +43,7 @@ void Resolver::start_lookup(const Address& address) try {
 void Resolver::finish_lookup(const Address& address, const Result<SocketAddresses>& result) {
   CacheEntry& entry = cache_[address];
   entry.is_lookup_running = false;
+  entry.has_finished_lookup = true;
   if (result) entry.addresses = *result;
   for (auto& waiter : std::exchange(entry.waiters, {})) waiter(result);
 }

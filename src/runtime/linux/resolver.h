@@ -19,12 +19,15 @@ class Resolver {
 
   // Calls on_result inside this call if the result is known, and otherwise from the event loop.
   void resolve(const Address& address, ResultCallback on_result);
+  // Starts a lookup if address has never had one, and returns true until that has ended.
+  bool is_first_lookup_pending(const Address& address);
 
  private:
   struct CacheEntry {
     SocketAddresses addresses;
     std::vector<ResultCallback> waiters;
     bool is_lookup_running = false;
+    bool has_finished_lookup = false;
   };
 
   void start_lookup(const Address& address);

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <map>
 
 #include "base/lifetime_guard.h"
 #include "base/logger.h"
@@ -49,6 +50,8 @@ std::unexpected<Error> make_bind_error(const Address& address, int error_number)
 
 Result<FileDescriptor> bind_socket(const Address& address, const SocketAddress& socket_address) {
   auto socket = create_socket(socket_address);
+  // A kernel without IPv6 has none of a name's IPv6 addresses.
+  if (!socket && errno == EAFNOSUPPORT) return make_bind_error(address, EADDRNOTAVAIL);
   if (!socket) return socket;
   // Linux creates the file with the socket's mode, so it is never accessible to other users.
   if (address.port == 0 && fchmod(socket->get(), S_IRUSR | S_IWUSR) != 0) {
@@ -80,27 +83,17 @@ Result<FileDescriptor> publish_unix_socket(const Address& address,
   return socket;
 }
 
-Result<FileDescriptor> open_listening_socket(const Address& address) {
-  const auto candidates = resolve_address(address, NameLookup::kBlocking);
-  if (!candidates) return forward_error(candidates);
-  if (address.port == 0) return publish_unix_socket(address, candidates->front());
-  for (const SocketAddress& candidate : std::span(*candidates).first(candidates->size() - 1)) {
-    auto socket = bind_socket(address, candidate);
-    if (socket || socket.error().code != ErrorCode::kInvalidArgument) return socket;
-  }
-  return bind_socket(address, candidates->back());
-}
-
 class SocketListener final : public Listener, private EventSource {
  public:
   using AcceptCallback = Callback<std::unique_ptr<TransportStream>>;
 
-  SocketListener(EventLoop& loop, SocketSampler& sampler, Address address, AcceptCallback on_accept)
+  SocketListener(EventLoop& loop, SocketSampler& sampler, Address address,
+                 std::shared_ptr<AcceptCallback> on_accept)
       : EventSource(loop),
         loop_(loop),
         sampler_(sampler),
         address_(std::move(address)),
-        on_accept_(std::make_shared<AcceptCallback>(std::move(on_accept))),
+        on_accept_(std::move(on_accept)),
         retry_timer_(loop.get_clock().create_timer([this] { set_watched_events(EPOLLIN); })) {}
 
   ~SocketListener() override {
@@ -108,8 +101,9 @@ class SocketListener final : public Listener, private EventSource {
     if (inode_ && inode_ == get_socket_inode(address_.host)) unlink(address_.host.c_str());
   }
 
-  Status start_listening() {
-    auto socket = open_listening_socket(address_);
+  Status start_listening(const SocketAddress& socket_address) {
+    auto socket = address_.port == 0 ? publish_unix_socket(address_, socket_address)
+                                     : bind_socket(address_, socket_address);
     if (!socket) return forward_error(socket);
     socket_ = std::move(*socket);
     if (address_.port == 0) inode_ = get_socket_inode(address_.host);
@@ -154,17 +148,36 @@ class SocketListener final : public Listener, private EventSource {
   LifetimeGuard lifetime_;
 };
 
+struct ListenerGroup final : Listener {
+  std::map<std::string, std::unique_ptr<Listener>> listeners;  // By IP address.
+};
+
 }  // namespace
 
 Result<std::unique_ptr<Listener>> listen_on_socket(
     EventLoop& loop, SocketSampler& sampler, const Address& address,
     Callback<std::unique_ptr<TransportStream>> on_accept) {
-  auto listener = std::make_unique<SocketListener>(loop, sampler, address, std::move(on_accept));
-  if (auto status = listener->start_listening(); !status) {
-    return make_error(status.error().code, "cannot listen on {}: {}", address.to_string(),
-                      status.error().message);
+  const auto make_listen_error = [&address](const Error& cause) {
+    return make_error(cause.code, "cannot listen on {}: {}", address.to_string(), cause.message);
+  };
+  const auto candidates = resolve_address(address, NameLookup::kBlocking);
+  if (!candidates) return make_listen_error(candidates.error());
+  const auto callback = std::make_shared<SocketListener::AcceptCallback>(std::move(on_accept));
+  auto group = std::make_unique<ListenerGroup>();
+  Status status;
+  for (const SocketAddress& candidate : *candidates) {
+    const std::string host = address.port == 0 ? address.host : candidate.format_host();
+    if (group->listeners.contains(host)) continue;
+    auto listener = std::make_unique<SocketListener>(loop, sampler, address, callback);
+    status = listener->start_listening(candidate);
+    if (status) {
+      group->listeners.emplace(host, std::move(listener));
+    } else if (status.error().code != ErrorCode::kInvalidArgument) {
+      return make_listen_error(status.error());
+    }
   }
-  return listener;
+  if (group->listeners.empty()) return make_listen_error(status.error());
+  return group;
 }
 
 }  // namespace pairstore

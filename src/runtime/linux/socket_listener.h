@@ -7,7 +7,7 @@
 
 namespace pairstore {
 
-// Blocks while a host name resolves, and listens on the first of its addresses that this machine
+// Blocks while a host name resolves, and listens on each of its addresses that this machine
 // has. A Unix socket gets mode 0600, replaces a stale socket file, and is removed with the
 // Listener.
 Result<std::unique_ptr<Listener>> listen_on_socket(

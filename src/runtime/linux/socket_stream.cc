@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <climits>
 
 #include "base/lifetime_guard.h"
@@ -15,6 +16,8 @@ namespace {
 constexpr size_t kDirectSendSize = 32 * kKiB;
 // Smaller sends are written once this much is queued, while it is still in the L2 cache.
 constexpr size_t kSendBatchSize = 256 * kKiB;
+// While a name has other addresses, the nth attempt to connect gets n times this long.
+constexpr Duration kAttemptTimeoutStep = std::chrono::milliseconds(250);
 
 class SocketStream final : public TransportStream, private EventSource {
  public:
@@ -146,10 +149,16 @@ class SocketStream final : public TransportStream, private EventSource {
   void connect_to_next_address(std::string previous_failure) {
     connect_failure_ = std::move(previous_failure);
     close_socket();
+    notification_timer_->cancel();
     while (!untried_addresses_.empty()) {
       const Status status = connect_to(untried_addresses_.front());
+      if (status) {
+        if (untried_addresses_.size() > 1) {
+          notification_timer_->start(++attempt_count_ * kAttemptTimeoutStep);
+        }
+        return;
+      }
       untried_addresses_.erase(untried_addresses_.begin());
-      if (status) return;
       connect_failure_ = status.error().message;
     }
     state_ = State::kConnectFailed;
@@ -169,9 +178,11 @@ class SocketStream final : public TransportStream, private EventSource {
 
   void finish_connecting() {
     if (const int error_number = get_connect_error(socket_); error_number != 0) {
+      untried_addresses_.erase(untried_addresses_.begin());
       connect_to_next_address(describe_errno(error_number));
       return;
     }
+    notification_timer_->cancel();
     state_ = State::kConnected;
     schedule_flush();
   }
@@ -180,7 +191,11 @@ class SocketStream final : public TransportStream, private EventSource {
   void schedule_notification() { notification_timer_->start(Duration(1)); }
 
   void notify_handler() {
-    if (state_ == State::kConnectFailed) {
+    if (state_ == State::kConnecting) {
+      // The address may only be slow, so it gets another attempt after the others.
+      std::ranges::rotate(untried_addresses_, untried_addresses_.begin() + 1);
+      connect_to_next_address(describe_errno(ETIMEDOUT));
+    } else if (state_ == State::kConnectFailed) {
       report_close(connect_failure_);
     } else if (!is_paused_) {
       deliver_input();
@@ -296,7 +311,8 @@ class SocketStream final : public TransportStream, private EventSource {
 
   Address server_address_;
   TrafficCounter& traffic_;
-  SocketAddresses untried_addresses_;
+  SocketAddresses untried_addresses_;  // Those that have not failed. The first is being tried.
+  int attempt_count_ = 0;
   std::string connect_failure_;
   FileDescriptor socket_;
   StreamHandler* handler_ = nullptr;

@@ -108,6 +108,10 @@ class LinuxRuntime final : public UringRuntime {
   std::vector<ConnectionSample> sample_connections() override { return sampler_.sample_sockets(); }
   std::vector<TrafficSample> sample_process_traffic() override { return sample_traffic_counters(); }
 
+  bool is_first_lookup_pending(const Address& address) override {
+    return resolver_.is_first_lookup_pending(address);
+  }
+
   std::unique_ptr<Stream> connect(const Address& address) override {
     OpenSslHandle<SSL> session = address.tls ? create_client_session(*address.tls) : nullptr;
     if (address.tls && !session) {

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A host without IPv6 reaches nodes whose names have an A and an AAAA record.
 
 Every machine of the cluster file has both addresses, and its name resolves to both everywhere. The

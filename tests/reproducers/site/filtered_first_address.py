@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A host reaches a controller if one of its name's addresses works.
 
 The cluster file has host names, and the nodes listen on IPv4. AAAA records are then published for

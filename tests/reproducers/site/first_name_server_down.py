@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Commands work while the first of two name servers is down.
 
 The cluster file has host names. The first name server stops answering, so each lookup succeeds
