@@ -7,9 +7,12 @@
 namespace pairstore {
 namespace {
 
+constexpr int kMinClientErrorStatus = 400;
 constexpr int kMinServerErrorStatus = 500;
 // Far below etcd's limit on a request. A larger response is computed again for a repetition.
 constexpr size_t kMaxRecordedBodySize = 256 * kKiB;
+// A pool's checkpoint has kMaxTransientRecordCount of these.
+constexpr size_t kMaxReplicatedMessageSize = 400;
 constexpr size_t kMaxHandlerCallCount = 8;
 
 // The command of a volume or snapshot has its own digest, and the other routes must work while no
@@ -28,6 +31,10 @@ Result<bool> is_legacy_request(Manager& manager, const ApiRequest& request,
   const Result<bool> has_effect = manager.changes.resolve_request(request.id, request.timeout);
   if (!has_effect) return forward_error(has_effect);
   return !*has_effect;
+}
+
+std::string encode_response(const ApiResponse& response) {
+  return format_json({{"status", response.status}, {"body", response.body}});
 }
 
 // A recorded response is valid even in a restored store, and `pool create` must work while no pool
@@ -59,6 +66,18 @@ class RequestAttempt {
     return record_refusal(response.error());
   }
 
+  // Does nothing for a success. No pool would otherwise know of a refusal.
+  void replicate_refusal(const ApiResponse& response) {
+    if (response.status < kMinClientErrorStatus || route_.is_for_recovery ||
+        digest_replicas_.find_digest(std::min(request_.timeout, 3 * kDigestTimeout)) != false) {
+      return;
+    }
+    Error refusal = parse_response(response).error();
+    refusal.message = mask_tokens(refusal.message).substr(0, kMaxReplicatedMessageSize);
+    digest_replicas_.store_digest(
+        make_request_record(response_key_, encode_response(make_error_response(refusal))));
+  }
+
  private:
   Result<ApiResponse> call_handler() {
     const Result<bool> has_digest =
@@ -67,12 +86,7 @@ class RequestAttempt {
     if (*has_digest) {
       const Result<std::string> effect = read_request_effect(*manager_.store, request_.id);
       if (!effect) return forward_error(effect);
-      if (effect->empty()) {
-        return make_error(ErrorCode::kAlreadyExists,
-                          "the request with this {} has already succeeded, and etcd no longer has "
-                          "its response; it was not applied again",
-                          kRequestIdHeader);
-      }
+      if (effect->empty()) return make_lost_response_error();
     }
     return route_.handle(manager_, request_);
   }
@@ -106,8 +120,7 @@ class RequestAttempt {
 
   Result<bool> record_response(const ApiResponse& response, Transaction transaction) {
     transaction.expected_revisions[response_key_] = 0;
-    transaction.writes[response_key_] =
-        format_json({{"status", response.status}, {"body", response.body}});
+    transaction.writes[response_key_] = encode_response(response);
     transaction.writes[effect_key_] = std::nullopt;
     return manager_.unrecovered_store.commit_transaction(transaction);
   }
@@ -146,7 +159,9 @@ Result<ApiResponse> execute_request(Manager& manager, const Route& route, ApiReq
   for (size_t count = 0; count < kMaxHandlerCallCount; ++count) {
     const Result<std::optional<ApiResponse>> response = attempt.compute_response();
     if (!response) return forward_error(response);
-    if (response->has_value()) return **response;
+    if (!response->has_value()) continue;
+    attempt.replicate_refusal(**response);
+    return **response;
   }
   return make_error(ErrorCode::kUnavailable,
                     "other attempts with the same {} keep interrupting the request; retry later",

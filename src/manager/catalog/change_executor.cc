@@ -1,8 +1,5 @@
 #include "manager/catalog/change_executor.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/time/clock.h>
-
 #include <ctime>
 #include <set>
 
@@ -44,20 +41,11 @@ std::string make_key(const char* prefix, const std::string& name) {
   return prefix + split_snapshot_name(name).first;
 }
 
-bool is_request_expired(const std::string& stored_time) {
-  std::time_t unix_time = 0;
-  return !absl::SimpleAtoi(stored_time, &unix_time) ||
-         unix_time <= get_earliest_unix_seconds() - kRequestIdLifetimeSeconds;
-}
-
-// Lets a pool restore the ID of a request that has destroyed data, and must never run again.
-proto::ManagerRecord make_request_record(const std::string& request_key) {
-  proto::ManagerRecord record;
-  record.set_name(request_key);
-  record.set_version(absl::ToUnixMicros(absl::Now()));
-  record.set_value(std::to_string(std::time(nullptr)));
-  record.set_is_transient(true);
-  return record;
+bool is_unexpired_request_record(const proto::ManagerRecord& record) {
+  return (record.name().starts_with(kRequestPrefix) ||
+          record.name().starts_with(kResponsePrefix)) &&
+         std::cmp_greater(record.version() / std::micro::den,
+                          get_earliest_unix_seconds() - kRequestIdLifetimeSeconds);
 }
 
 }  // namespace
@@ -192,10 +180,8 @@ Status ChangeExecutor::check_name_is_absent(const std::string& name,
 Status ChangeExecutor::restore_request_ids(const PoolLocator& pool,
                                            const proto::QueryResult& replica) {
   std::vector<proto::ManagerRecord> records;
-  std::ranges::copy_if(
-      replica.manager_records(), std::back_inserter(records), [](const auto& record) {
-        return record.name().starts_with(kRequestPrefix) && !is_request_expired(record.value());
-      });
+  std::ranges::copy_if(replica.manager_records(), std::back_inserter(records),
+                       is_unexpired_request_record);
   std::ranges::sort(records, {}, &proto::ManagerRecord::version);
   constexpr size_t kBatchSize = kMaxTransactionSize - 1;
   for (size_t first = 0; first < records.size(); first += kBatchSize) {
@@ -291,9 +277,10 @@ Result<bool> ChangeExecutor::apply_to_target(const Change& change, const NameSta
   command.set_expected_catalog_generation(target.contents.catalog_generation());
   const bool is_destructive = command.has_delete_volume() || command.has_delete_snapshot() ||
                               command.has_restore_snapshot();
-  if (is_destructive && target.contents.stores_manager_records() &&
-      !state.membership.config->managers.empty()) {
-    *command.mutable_success_record() = make_request_record(state.request_key);
+  if ((is_destructive || target.contents.has_is_request_applied()) &&
+      target.contents.stores_manager_records() && !state.membership.config->managers.empty()) {
+    *command.mutable_success_record() =
+        make_request_record(state.request_key, std::to_string(std::time(nullptr)));
   }
 
   if (target.contents.has_is_request_applied() && !state.membership.config->managers.empty()) {
@@ -322,33 +309,46 @@ Result<bool> ChangeExecutor::apply_to_target(const Change& change, const NameSta
     is_committed = witness_intent(intent_key, intent, interruption_count, timeout);
   }
   if (!is_committed || !*is_committed) return is_committed;
-  Result<bool> was_applied = is_destructive ? find_lost_request(state, timeout) : false;
+  Result<bool> was_applied = find_lost_request(state, needs_every_name, timeout);
   if (was_applied && !*was_applied) return send_command(target.pool, command, intent, timeout);
   // If the completion fails, a reconciler repeats it.
   std::ignore = complete_intent(intent, was_applied.has_value(), timeout);
   return was_applied;
 }
 
-Result<bool> ChangeExecutor::find_lost_request(const NameState& state, Duration timeout) {
+Result<bool> ChangeExecutor::find_lost_request(const NameState& state, bool needs_every_pool,
+                                               Duration timeout) {
   const Result<StoredValues> pool_names = store_.read_prefix(kLostRequestsPrefix);
   if (!pool_names) return forward_error(pool_names);
   std::vector<PoolLocator> pools = state.membership.list_member_pools();
   std::erase_if(pools,
                 [&](const auto& pool) { return !pool_names->contains(pool.get_pool().name); });
   if (pools.empty()) return false;
-  Result<bool> is_found = false;
-  proto::Query query;
-  query.set_request_digest(make_request_digest(state.request_key));
-  query.set_volume_name(kRequestPrefix);  // Selects no volume.
-  for (const auto& result : pools_.execute_queries(pools, query, timeout)) {
-    if (result && result->is_request_applied()) return true;
-    if (result) continue;
-    is_found = make_error(result.error().code,
-                          "etcd has lost request IDs within the last day, so the pools must "
-                          "confirm that this request is new: {}",
-                          result.error().message);
+  if (!needs_every_pool) timeout = std::min(timeout, kDigestTimeout);
+  // The digest of a refusal is that of the whole request.
+  for (const std::string& key :
+       {state.request_key, state.request_id.substr(0, state.request_id.find('/'))}) {
+    const auto results = query_request_digest(pools_, pools, key, timeout);
+    std::vector<PoolLocator> online_pools;
+    Status availability;
+    for (size_t index = 0; index < pools.size(); ++index) {
+      if (!results[index]) {
+        availability = forward_error(results[index]);
+      } else if (results[index]->is_request_applied()) {
+        return key == state.request_key ? Result<bool>(true) : make_lost_response_error();
+      } else {
+        online_pools.push_back(pools[index]);
+      }
+    }
+    if (needs_every_pool && !availability) {
+      return make_error(availability.error().code,
+                        "etcd has lost request IDs within the last day, so the pools must "
+                        "confirm that this request is new: {}",
+                        availability.error().message);
+    }
+    pools = std::move(online_pools);
   }
-  return is_found;
+  return false;
 }
 
 Result<bool> ChangeExecutor::witness_intent(const std::string& intent_key,

@@ -69,7 +69,8 @@ class ChangeExecutor {
   Result<bool> witness_intent(const std::string& intent_key, const std::string& encoded_intent,
                               uint64_t interruption_count, Duration timeout);
   // Asks the pools whose request IDs the store has lost whether they have applied the change.
-  Result<bool> find_lost_request(const NameState& state, Duration timeout);
+  // Fails if one has the request's refusal. Skips an offline pool unless needs_every_pool is true.
+  Result<bool> find_lost_request(const NameState& state, bool needs_every_pool, Duration timeout);
   Status check_name_is_absent(const std::string& name, const std::vector<PoolLocator>& pools,
                               Duration timeout);
   // Sends the command of a stored intent, and completes that. Returns as attempt_change() does.

@@ -1,18 +1,46 @@
 #include "manager/catalog/request_digests.h"
 
+#include <absl/time/clock.h>
+
 #include "manager/catalog/request_records.h"
+#include "protocol/api/messages.h"
 
 namespace pairstore {
 namespace {
 
 constexpr size_t kDigestReplicaCount = 3;
-// For a first attempt, so that an offline pool delays a request only briefly.
-constexpr Duration kDigestTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
 uint64_t make_request_digest(const std::string& request_key) {
   return std::stoull(hash_token(request_key).substr(0, 16), nullptr, 16) | 1U;
+}
+
+std::vector<Result<proto::QueryResult>> query_request_digest(PoolGateway& gateway,
+                                                             const std::vector<PoolLocator>& pools,
+                                                             const std::string& request_key,
+                                                             Duration timeout) {
+  proto::Query query;
+  query.set_request_digest(make_request_digest(request_key));
+  query.set_volume_name(kRequestPrefix);  // Selects no volume.
+  return gateway.execute_queries(pools, query, timeout);
+}
+
+proto::ManagerRecord make_request_record(const std::string& key, const std::string& value) {
+  proto::ManagerRecord record;
+  record.set_name(key);
+  record.set_version(absl::ToUnixMicros(absl::Now()));
+  record.set_value(value);
+  record.set_is_transient(true);
+  return record;
+}
+
+std::unexpected<Error> make_lost_response_error() {
+  return make_error(
+      ErrorCode::kAlreadyExists,
+      "the request with this {} has already succeeded or been refused, and etcd no longer has "
+      "its response; it was not applied again",
+      kRequestIdHeader);
 }
 
 Result<bool> DigestReplicas::find_digest(Duration timeout) {
@@ -25,14 +53,11 @@ Result<bool> DigestReplicas::find_digest(Duration timeout) {
   });
   std::vector<PoolLocator> preferred_pools = members;
   preferred_pools.resize(std::min(members.size(), kDigestReplicaCount));
-  proto::Query query;
-  query.set_request_digest(make_request_digest(request_id_));
-  query.set_volume_name(kRequestPrefix);  // Selects no volume.
   selected_pools_.clear();
   for (const auto& [pools, attempt_timeout] :
        {std::pair(preferred_pools, std::min(kDigestTimeout, timeout)),
         std::pair(members, timeout / 3)}) {
-    const auto results = pools_.execute_queries(pools, query, attempt_timeout);
+    const auto results = query_request_digest(pools_, pools, request_id_, attempt_timeout);
     bool has_answer = false;
     for (size_t index = 0; index < pools.size(); ++index) {
       if (!results[index]) continue;
@@ -48,11 +73,12 @@ Result<bool> DigestReplicas::find_digest(Duration timeout) {
   return false;
 }
 
-void DigestReplicas::store_digest() {
+void DigestReplicas::store_digest(const proto::ManagerRecord& record) {
   proto::Command command;
   command.set_request_digest(make_request_digest(request_id_));
+  *command.mutable_put_manager_record() = record;
   // An operation that succeeds and changes nothing after the first time.
-  command.mutable_put_manager_record()->set_name("request-digests");
+  if (record.name().empty()) command.mutable_put_manager_record()->set_name("request-digests");
   for (const PoolLocator& pool : selected_pools_) {
     std::ignore = pools_.execute_command(pool, command, kDigestTimeout);
   }

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A request with an Idempotency-Key has one outcome.
 
 Case: the deletion of a volume that does not exist is refused. A volume of that name is then created

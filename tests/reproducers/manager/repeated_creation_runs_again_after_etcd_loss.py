@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """For a day, repeating a successful change with its Idempotency-Key has no effect.
 
 A volume is created with a key, and deleted. Its pool then fills, and etcd is replaced by an empty
