@@ -104,6 +104,7 @@ proto::PoolStatus AdminService::get_status() const {
   }
   status.set_core_count(options_.core_count);
   status.set_incarnation(options_.incarnation);
+  status.set_unix_seconds(options_.get_unix_time() / std::chrono::seconds(1));
   if (const std::chrono::seconds expiry(options_.get_certificate_expiry_time());
       expiry.count() != 0) {
     status.set_certificate_days_left(
@@ -152,6 +153,15 @@ Task<> AdminService::wait_for_host_paths() {
 }
 
 Task<Result<std::string>> AdminService::execute_request(const proto::AdminRequest& request) {
+  if ((request.has_expected_incarnation() &&
+       request.expected_incarnation() != options_.incarnation) ||
+      (request.has_max_takeover_epoch() &&
+       coordinator_.get_record().takeover_epoch() > request.max_takeover_epoch())) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the controller has restarted or pool {} has had a takeover since the "
+                         "request began; repeat it",
+                         options_.pool.get_pool().name);
+  }
   Status status;
   switch (request.operation_case()) {
     case proto::AdminRequest::kGetStatus:

@@ -2,6 +2,8 @@
 
 #include <absl/time/clock.h>
 
+#include "manager/admin/pool_view.h"
+#include "manager/catalog/pool_checkpoints.h"
 #include "manager/catalog/request_records.h"
 #include "manager/catalog/retry_delay.h"
 #include "manager/catalog/wall_clock.h"
@@ -16,6 +18,7 @@ constexpr const char* kStateKey = "hosts-state";
 constexpr const char* kPendingState = "pending";
 // For a first attempt, so that an offline pool delays a revocation in the others only briefly.
 constexpr Duration kShortTimeout = std::chrono::seconds(1);
+constexpr size_t kMinUpdateAttemptCount = 8;
 
 Status check_unique_initiator_names(const HostRecords& hosts, const proto::HostRecord& host) {
   const std::vector<std::string> own_names = list_initiator_names(host);
@@ -64,6 +67,38 @@ Result<proto::HostRecord> apply_update(const HostRecords& hosts, const std::stri
   return host;
 }
 
+// True if host refuses a credential, an initiator or a way to authenticate that previous accepts.
+bool is_revocation(const proto::HostRecord& previous, const proto::HostRecord& host) {
+  const auto is_subset = [](const auto& elements, const auto& superset) {
+    return std::ranges::all_of(elements, [&superset](const auto& element) {
+      return std::ranges::count(superset, element) != 0;
+    });
+  };
+  if (is_host_deleted(host)) return true;
+  return !is_host_deleted(previous) &&
+         (!is_subset(list_valid_credentials(previous), list_valid_credentials(host)) ||
+          !is_subset(list_initiator_names(previous), list_initiator_names(host)) ||
+          (previous.allows_nqn_alone() && !host.allows_nqn_alone()) ||
+          (!previous.requires_tls() && host.requires_tls()));
+}
+
+// Returns the median of the controllers' wall clocks, or INT64_MAX if only earlier releases answer.
+Task<Result<int64_t>> fetch_controller_unix_seconds(Runtime& runtime,
+                                                    std::vector<PoolLocator> pools) {
+  const auto views = co_await fetch_pool_views(runtime, pools, kDefaultStatusTimeout);
+  Result<int64_t> fallback = make_error(ErrorCode::kUnavailable, "no controller reports its time");
+  std::vector<int64_t> times;
+  for (const PoolView& view : views) {
+    for (const Result<proto::PoolStatus>& reply : view.replies) {
+      if (reply) fallback = INT64_MAX;
+      if (reply && reply->has_unix_seconds()) times.push_back(reply->unix_seconds());
+    }
+  }
+  if (times.empty()) co_return fallback;
+  std::ranges::sort(times);
+  co_return times[(times.size() - 1) / 2];
+}
+
 bool has_host(const HostRecords& hosts, const std::string& name) {
   return hosts.contains(name) && !is_host_deleted(hosts.at(name));
 }
@@ -103,7 +138,14 @@ Result<HostRecords> HostRegistry::read_hosts(const std::string& name, Duration t
 Result<proto::HostRecord> HostRegistry::update_host(const std::string& name, const Update& update,
                                                     const std::string& request_id,
                                                     Duration timeout) {
-  Result<proto::HostRecord> host = commit_update(name, update, request_id, timeout);
+  bool may_revoke = true;  // Unknown if an earlier attempt has stored the record.
+  const auto update_and_compare = [&](proto::HostRecord& record) {
+    const proto::HostRecord previous = record;
+    Status status = update(record);
+    may_revoke = is_revocation(previous, record);
+    return status;
+  };
+  Result<proto::HostRecord> host = commit_update(name, update_and_compare, request_id, timeout);
   if (!host) return host;
   Status status;
   for (const Duration attempt_timeout : {std::min(kShortTimeout, timeout), timeout}) {
@@ -118,6 +160,17 @@ Result<proto::HostRecord> HostRegistry::update_host(const std::string& name, con
         "applies it to the others when they return: {}",
         name, status.error().message);
   }
+  if (may_revoke) {
+    const Result<Membership> membership = catalog_.read_membership();
+    status = membership ? wait_for_checkpoints(pools_, membership->list_member_pools(), timeout)
+                        : forward_error(membership);
+  }
+  if (!status) {
+    return make_error(status.error().code,
+                      "the change of host '{}' is in effect, but `takeover --accept-data-loss` can "
+                      "still undo it: {}",
+                      name, status.error().message);
+  }
   // A later version includes this change, unless the store had lost it.
   const Result<StoredValue> stored = store_.read_key(kHostPrefix + name);
   if (!stored) return forward_error(stored);
@@ -131,7 +184,11 @@ Result<proto::HostRecord> HostRegistry::commit_update(const std::string& name, c
   const Result<Membership> membership = catalog_.read_membership();
   if (!membership) return forward_error(membership);
   const bool has_managers = !membership->config->managers.empty();
-  for (size_t count = 0;; ++count) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  // An update that waits for an offline pool must not block a revocation.
+  const std::unique_lock lock(update_mutex_, std::min(kShortTimeout, timeout));
+  for (size_t count = 0;
+       count < kMinUpdateAttemptCount || std::chrono::steady_clock::now() < deadline; ++count) {
     const auto start_time = std::chrono::steady_clock::now();
     const auto attempt = has_managers ? attempt_update(name, update, request_id, timeout)
                                       : attempt_update_in_pool(
@@ -140,6 +197,9 @@ Result<proto::HostRecord> HostRegistry::commit_update(const std::string& name, c
     if (attempt->has_value()) return **attempt;
     if (!has_managers) wait_before_retry(count, std::chrono::steady_clock::now() - start_time);
   }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "host '{}' was not changed, because other requests keep changing hosts; retry later", name);
 }
 
 Status HostRegistry::check_third_level(std::string_view consequence, Duration timeout) {
@@ -161,11 +221,20 @@ Status HostRegistry::check_third_level(std::string_view consequence, Duration ti
 Status HostRegistry::end_expired_overlaps(Duration timeout) {
   const Result<HostRecords> hosts = merge_replicas({});
   if (!hosts) return forward_error(hosts);
-  const auto has_expired = [](const proto::HostRecord& host) {
+  int64_t now_seconds = get_earliest_unix_seconds();
+  const auto has_expired = [&now_seconds](const proto::HostRecord& host) {
     const int64_t end_seconds = host.aliases().end_unix_seconds();
-    return has_credential_aliases(host) && end_seconds != 0 &&
-           end_seconds <= get_earliest_unix_seconds();
+    return has_credential_aliases(host) && end_seconds != 0 && end_seconds <= now_seconds;
   };
+  if (std::ranges::none_of(*hosts, has_expired, &HostRecords::value_type::second)) return {};
+  // This machine's clock may have been ahead since before this process started.
+  const Result<Membership> membership = catalog_.read_membership();
+  if (!membership) return forward_error(membership);
+  const Result<int64_t> controller_seconds = pools_.run_task<int64_t>([&](Runtime& runtime) {
+    return fetch_controller_unix_seconds(runtime, membership->list_member_pools());
+  });
+  if (!controller_seconds) return forward_error(controller_seconds);
+  now_seconds = std::min(now_seconds, *controller_seconds);
   const auto end_if_expired = [&](proto::HostRecord& host) {
     if (has_expired(host)) end_credential_overlap(host);
     return Status();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "manager/catalog/catalog.h"
 
 namespace pairstore {
@@ -22,7 +24,7 @@ class HostRegistry {
   // Fails for a deleted host.
   Result<proto::HostRecord> find_host(const std::string& name, Duration timeout);
   // Succeeds once every pool has the new record. Calls update only if no earlier call with the same
-  // non-empty request_id has stored its result.
+  // non-empty request_id has stored its result. A revocation also waits for the pools' checkpoints.
   Result<proto::HostRecord> update_host(const std::string& name, const Update& update,
                                         const std::string& request_id, Duration timeout);
 
@@ -76,6 +78,8 @@ class HostRegistry {
   KeyValueStore& store_;
   PoolGateway& pools_;
   Catalog& catalog_;
+  // Only keeps the updates of one manager from invalidating each other. The store orders them.
+  std::timed_mutex update_mutex_;
 };
 
 }  // namespace pairstore

@@ -49,6 +49,7 @@ PoolServer::PoolServer(Dependencies dependencies)
       exports_(dependencies.clock, dependencies.state.get_exports()),
       overlaps_({.clock = dependencies.clock,
                  .hosts = dependencies.state.get_access().get_hosts(),
+                 .records = dependencies.state.get_manager_records(),
                  .writer = writer_,
                  .is_paused = [this] { return sessions_.is_paused(); },
                  .on_command =

@@ -214,8 +214,14 @@ Task<PoolView> fetch_pool_view(Runtime& runtime, PoolLocator pool, Duration time
 
 Task<std::vector<PoolView>> fetch_pool_views(Runtime& runtime, const ClusterConfig& cluster,
                                              Duration timeout) {
+  return fetch_pool_views(runtime, list_pools(cluster), timeout);
+}
+
+Task<std::vector<PoolView>> fetch_pool_views(Runtime& runtime, std::vector<PoolLocator> pools,
+                                             Duration timeout) {
   std::vector<Task<PoolView>> fetches;
-  for (const PoolLocator& pool : list_pools(cluster)) {
+  fetches.reserve(pools.size());
+  for (const PoolLocator& pool : pools) {
     fetches.push_back(fetch_pool_view(runtime, pool, timeout));
   }
   std::vector<PoolView> views;

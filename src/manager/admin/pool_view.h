@@ -44,6 +44,8 @@ struct PoolView {
 
 // Takes at most twice timeout.
 Task<PoolView> fetch_pool_view(Runtime& runtime, PoolLocator pool, Duration timeout);
+Task<std::vector<PoolView>> fetch_pool_views(Runtime& runtime, std::vector<PoolLocator> pools,
+                                             Duration timeout);
 // Fetches the views of all pools concurrently, in the order of list_pools().
 Task<std::vector<PoolView>> fetch_pool_views(Runtime& runtime, const ClusterConfig& cluster,
                                              Duration timeout);

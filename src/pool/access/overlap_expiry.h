@@ -6,7 +6,8 @@
 namespace pairstore {
 
 // Ends a timed overlap of credentials that no manager has ended. Controllers have no agreed wall
-// clock, so an owner waits for the overlap's whole duration from when it first sees the record.
+// clock, so an owner measures the overlap's duration with its monotonic clock, and periodically
+// journals the remaining time for its successor.
 class OverlapExpiry {
  public:
   // Lets a manager that is running end the overlap first.
@@ -15,6 +16,7 @@ class OverlapExpiry {
   struct Dependencies {
     Clock& clock;
     const HostTable& hosts;
+    const ManagerRecordTable& records;
     JournalWriter& writer;
     std::function<bool()> is_paused;  // No record may then be appended.
     std::function<void(const proto::Command&)> on_command;
@@ -29,13 +31,20 @@ class OverlapExpiry {
   struct Deadline {
     uint64_t host_version;
     TimePoint time;
+    uint64_t overlap_id;
+    Duration save_interval;
   };
 
+  // Shortens the deadlines by the time that has passed under earlier owners.
+  void restore_remaining_times();
+  void save_remaining_times();
+  bool try_append_command(const proto::JournalCommand& command);
   void end_expired_overlaps();
 
   Dependencies pool_;
   uint64_t host_change_count_ = 0;
   std::map<std::string, Deadline> deadlines_;  // By host name.
+  TimePoint next_save_time_ = TimePoint::min();
   std::unique_ptr<Timer> timer_;
 };
 

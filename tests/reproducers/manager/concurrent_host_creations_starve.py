@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """2,400 hosts can be registered, and a request ends within its timeout.
 
 Sixteen clients register 800 hosts. Every creation reads all hosts and commits against one key, so

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A manager's wrong wall clock breaks no host.
 
 After `host rotate --overlap 1h`, the manager restarts with libfaketime and a clock that is two days

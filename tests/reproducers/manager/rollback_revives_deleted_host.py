@@ -33,7 +33,8 @@ def run_case():
         cluster.wait_for_pools(journal_used_bytes=0)
         if not IS_CONTROL:
             limit_checkpoints(cluster, "pair0", "1")
-        cluster.run("host", "delete", "db1")
+        # Without a checkpoint, the deletion takes effect and the command fails.
+        cluster.run("host", "delete", "db1", "--timeout", "3s", expected_status=None)
         assert not can_write(cluster, host_file), "host delete did not revoke the credential"
         if IS_CONTROL:
             cluster.wait_for_pools(journal_used_bytes=0)

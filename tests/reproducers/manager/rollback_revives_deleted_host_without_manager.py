@@ -1,8 +1,9 @@
-# Known issue: shows in some runs.
 """Once a revocation has returned, no request of the host starts.
 
 `host delete` succeeds. Both journals are then lost without journal.sync, the manager stops, and the
 operator accepts the data loss. The deleted host attaches its volume and writes.
+
+If the deletion fails because checkpoints are stalled, they resume and it is repeated.
 
 --control waits for a checkpoint after the deletion.
 """
@@ -33,7 +34,9 @@ def run_case():
         cluster.wait_for_pools(journal_used_bytes=0)
         if not IS_CONTROL:
             limit_checkpoints(cluster, "pair0", "1")
-        cluster.run("host", "delete", "db1")
+        if cluster.run("host", "delete", "db1", "--timeout", "3s", expected_status=None).returncode:
+            limit_checkpoints(cluster, "pair0", "0")
+            cluster.run("host", "delete", "db1")
         assert not can_write(host), "host delete did not revoke the credential"
         if IS_CONTROL:
             cluster.wait_for_pools(journal_used_bytes=0)

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A timed overlap of credentials ends on time, also while no manager runs.
 
 The manager stops after `host rotate --overlap 14s`. A takeover 11 s later restarts the pool's
@@ -38,6 +37,8 @@ def run_case():
                 cluster.wait_for_pools(takeover_possible=True)
                 cluster.run_dev("kill", "pair0-a")
                 cluster.wait_for_pools(state="online", current_owner="pair0-b")
+                # A gateway reports a refusal only once both controllers have refused it.
+                cluster.run_dev("start", "pair0-a")
             time.sleep(max(0, check_time - time.monotonic()))
             try:
                 handle.pwrite(bytes(512), 0)
