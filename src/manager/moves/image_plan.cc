@@ -88,6 +88,14 @@ std::vector<VolumeId> select_retained_snapshots(const ImageMap& images, bool inc
   return {retained_ids.begin(), retained_ids.end()};
 }
 
+uint64_t get_reserved_size(const MoveImage& image) {
+  proto::PoolMetadata::Volume volume;
+  const bool is_reserved = is_volume_image(image) &&
+                           volume.ParseFromString(image.item().catalog_entry()) &&
+                           volume.limits().is_reserved();
+  return is_reserved ? align_up(volume.size_bytes(), kBlockSize) : 0;
+}
+
 // Once the temporary snapshot from which a volume's image starts is deleted, the volume can
 // overwrite the blocks copied for it.
 uint64_t count_promised_bytes(const ImageMap& images,
@@ -96,16 +104,13 @@ uint64_t count_promised_bytes(const ImageMap& images,
   for (const MoveImage& image : std::views::values(images)) ++clone_counts[image.base_item_id()];
   uint64_t promised_bytes = 0;
   for (const MoveImage& image : std::views::values(images)) {
-    proto::PoolMetadata::Volume volume;
-    if (!is_volume_image(image) || !volume.ParseFromString(image.item().catalog_entry()) ||
-        !volume.limits().is_reserved()) {
-      continue;
-    }
+    const uint64_t reserved_size = get_reserved_size(image);
+    if (reserved_size == 0) continue;
     const bool is_live = !is_image_complete(image);
     const auto copy = copy_sizes.find(is_live ? image.item().id() : image.base_item_id());
     const bool is_reusable =
         copy != copy_sizes.end() && (is_live || clone_counts[copy->first] == 1);
-    promised_bytes += align_up(volume.size_bytes(), kBlockSize) - (is_reusable ? copy->second : 0);
+    promised_bytes += reserved_size - (is_reusable ? copy->second : 0);
   }
   return promised_bytes;
 }

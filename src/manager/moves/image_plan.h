@@ -13,6 +13,9 @@ ImageMap plan_images(const RoundItems& round, const ImageMap& existing_images);
 // order. Without includes_pinned, it returns only those that were temporary in this round.
 std::vector<VolumeId> select_retained_snapshots(const ImageMap& images, bool includes_pinned);
 
+// Returns 0 unless image is that of a reserved volume.
+uint64_t get_reserved_size(const proto::MoveImage& image);
+
 // Returns the space that the reserved volumes need beyond the copy. copy_sizes is by item ID.
 uint64_t count_promised_bytes(const ImageMap& images,
                               const std::map<VolumeId, uint64_t>& copy_sizes);

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "manager/moves/concurrency.h"
+#include "manager/moves/image_plan.h"
 #include "manager/moves/mapped_hosts.h"
 #include "protocol/volume_rules.h"
 
@@ -67,8 +68,10 @@ Task<Status> SnapshotFollower::apply_changes(const ChangesByVolume& uncopied_cha
   for (const VolumeId id : changed_ids_) items.push_back(images_.at(id).item());
   if (status) status = co_await synchronize_mapped_hosts(context_, items);
   if (status) status = co_await update_existing_images();
+  uint64_t shared_bytes = 0;
   for (const auto& entry : new_snapshots_) {
     if (!status || entry.second.empty()) continue;
+    shared_bytes += get_reserved_size(images_.at(entry.first));
     RangeSet ranges;
     if (const auto changes = uncopied_changes.find(entry.first);
         changes != uncopied_changes.end()) {
@@ -77,7 +80,21 @@ Task<Status> SnapshotFollower::apply_changes(const ChangesByVolume& uncopied_cha
     }
     status = co_await copy_snapshots(entry.first, std::move(ranges));
   }
+  if (status && shared_bytes > 0) status = co_await extend_reservation(shared_bytes);
   co_return status;
+}
+
+Task<Status> SnapshotFollower::extend_reservation(uint64_t shared_bytes) {
+  const auto listing = co_await context_.destination.send_query(make_list_moves_query());
+  if (!listing) co_return forward_error(listing);
+  uint64_t required_bytes = shared_bytes;
+  for (const proto::Import& move : listing->imports()) required_bytes += move.reserved_bytes();
+  uint64_t max_required_bytes = 0;
+  for (const MoveImage& image : std::views::values(images_))
+    max_required_bytes += get_reserved_size(image);
+  proto::MoveCommand command;
+  command.set_reserve_space(std::min(required_bytes, max_required_bytes));
+  co_return co_await context_.destination.execute_command(command);
 }
 
 SnapshotFollower::NewSnapshots* SnapshotFollower::find_new_snapshots(

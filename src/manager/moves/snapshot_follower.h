@@ -33,6 +33,8 @@ class SnapshotFollower {
   void record_deletion(const std::string& name);
   static void remove_snapshot(NewSnapshots& snapshots, NewSnapshots::iterator snapshot);
   Task<Status> update_existing_images();
+  // A reserved volume needs space to overwrite the shared_bytes that its new snapshots now share.
+  Task<Status> extend_reservation(uint64_t shared_bytes);
   Task<Status> copy_snapshots(VolumeId volume_id, RangeSet uncopied_ranges);
   Task<Status> copy_snapshot(const proto::MoveItem& item, const RangeSet& ranges,
                              const proto::MoveImage& scratch_image);

@@ -175,6 +175,18 @@ ImportTable::Operations ImportTable::apply_command(const proto::MoveCommand& com
                                  : delete_image(move, command.delete_image_of_item());
 }
 
+bool ImportTable::consume_reservation(VolumeId volume_id, uint64_t allocation_bytes) {
+  if (imports_.empty() || !catalog_.find_by_id(volume_id)->name().empty()) return false;
+  for (auto& [move_id, move] : imports_) {
+    if (std::ranges::find(move.images(), volume_id, &MoveImage::volume_id) == move.images().end())
+      continue;
+    const uint64_t consumed_bytes = std::min(move.reserved_bytes(), allocation_bytes);
+    move.set_reserved_bytes(move.reserved_bytes() - consumed_bytes);
+    return consumed_bytes > 0;
+  }
+  return false;
+}
+
 void ImportTable::record_rollback() {
   if (is_mutation_enabled("move-import-abort")) return;
   for (auto& [move_id, move] : imports_) move.set_state(Import::ABORTED);

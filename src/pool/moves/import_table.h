@@ -38,6 +38,9 @@ class ImportTable {
 
   // A failed command changes nothing.
   VolumeCatalog::Operations apply_command(const proto::MoveCommand& command);
+  // Takes the space of a write to volume_id from the reservation of its import, if it is an image.
+  // Returns true if that has changed.
+  bool consume_reservation(VolumeId volume_id, uint64_t allocation_bytes);
   // Any image may now lack writes that a mover had copied.
   void record_rollback();
 

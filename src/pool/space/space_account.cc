@@ -137,10 +137,10 @@ Result<AdmissionResult> SpaceAccount::try_allocate_blocks(RecordHeader& header) 
   }
 
   const auto image = move_ids_by_image_.find(header.volume_id);
-  ImportPromise* promise =
+  uint64_t* promise =
       image == move_ids_by_image_.end() ? nullptr : &import_promises_.at(image->second);
   int64_t balance_bytes = get_balance_bytes();
-  if (promise != nullptr) balance_bytes += static_cast<int64_t>(promise->unused_bytes);
+  if (promise != nullptr) balance_bytes += static_cast<int64_t>(*promise);
   // A trim must be able to free space although its first and last blocks are shared.
   if (header.type == RecordType::kZero) {
     balance_bytes += static_cast<int64_t>(allocation_limit - capacity_bytes_) / 2;
@@ -163,7 +163,7 @@ Result<AdmissionResult> SpaceAccount::try_allocate_blocks(RecordHeader& header) 
     }
     add_discount({.overwrite_bytes = header.allocation_bytes - growth_bytes});
   }
-  if (promise != nullptr) promise->unused_bytes -= std::min(promise->unused_bytes, growth_bytes);
+  if (promise != nullptr) *promise -= std::min(*promise, growth_bytes);
   return admit_write(header, growth_bytes);
 }
 
@@ -208,8 +208,9 @@ void SpaceAccount::record_command(const proto::Command& command) {
       move_ids_with_older_movers_.insert(command.move().move_id());
     }
   }
-  // A new round may reserve the same amount as the previous one.
-  if (command.move().has_reserve_space()) import_promises_.erase(command.move().move_id());
+  if (command.move().has_open_import() || command.move().has_reserve_space()) {
+    import_promises_.erase(command.move().move_id());
+  }
   update_promises();
 }
 
@@ -255,7 +256,7 @@ uint64_t SpaceAccount::get_capacity_bytes() const {
 
 uint64_t SpaceAccount::get_promised_bytes() const {
   uint64_t promised_bytes = volume_promise_bytes_;
-  for (const auto& [move_id, promise] : import_promises_) promised_bytes += promise.unused_bytes;
+  for (const auto& [move_id, unused_bytes] : import_promises_) promised_bytes += unused_bytes;
   return promised_bytes;
 }
 
@@ -453,14 +454,11 @@ void SpaceAccount::select_measured_volumes() {
 }
 
 void SpaceAccount::update_import_promises() {
-  std::map<uint64_t, ImportPromise> previous_promises = std::exchange(import_promises_, {});
+  std::map<uint64_t, uint64_t> previous_promises = std::exchange(import_promises_, {});
   move_ids_by_image_.clear();
   for (const auto& [move_id, move] : state_.get_imports().get_imports()) {
-    const ImportPromise& previous = previous_promises[move_id];
-    const uint64_t reserved_bytes = move.reserved_bytes();
-    import_promises_[move_id] = previous.reserved_bytes == reserved_bytes
-                                    ? previous
-                                    : ImportPromise{reserved_bytes, reserved_bytes};
+    import_promises_[move_id] =
+        previous_promises.try_emplace(move_id, move.reserved_bytes()).first->second;
     for (const proto::MoveImage& image : move.images())
       move_ids_by_image_[image.volume_id()] = move_id;
   }
@@ -484,12 +482,10 @@ std::optional<uint64_t> SpaceAccount::find_added_promise(const proto::Command& c
   if (command.has_restore_snapshot()) return find_promise_of_restore(command.restore_snapshot());
   if (command.move().has_reserve_space()) {
     const auto entry = import_promises_.find(command.move().move_id());
-    if (entry == import_promises_.end() ||
-        command.move().reserve_space() <= entry->second.unused_bytes)
+    if (entry == import_promises_.end() || command.move().reserve_space() <= entry->second)
       return std::nullopt;
     // The bound keeps the caller's sums from overflowing.
-    return std::min<uint64_t>(command.move().reserve_space() - entry->second.unused_bytes,
-                              INT64_MAX);
+    return std::min<uint64_t>(command.move().reserve_space() - entry->second, INT64_MAX);
   }
   return find_promise_of_copies(command);
 }

@@ -67,11 +67,6 @@ class SpaceAccount {
     uint64_t reserved_volume_bytes = 0;  // Covered by the promise, unless a command changes that.
   };
 
-  struct ImportPromise {
-    uint64_t reserved_bytes = 0;  // As the ImportTable has it.
-    uint64_t unused_bytes = 0;
-  };
-
   // Like try_allocate(), for the record's data blocks.
   Result<AdmissionResult> try_allocate_blocks(RecordHeader& header);
   // Returns an upper bound of the map entries that hide the shared blocks of a zeroed range.
@@ -135,7 +130,8 @@ class SpaceAccount {
 
   absl::flat_hash_set<VolumeId> reserved_volume_ids_;
   uint64_t volume_promise_bytes_ = 0;
-  std::map<uint64_t, ImportPromise> import_promises_;  // By move ID.
+  // The unused bytes, by move ID. Unlike Import.reserved_bytes, no measured overwrite lowers them.
+  std::map<uint64_t, uint64_t> import_promises_;
   absl::flat_hash_map<VolumeId, uint64_t> move_ids_by_image_;
   // The moves whose movers would take new snapshots after each release.
   absl::flat_hash_set<uint64_t> move_ids_with_older_movers_;

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """Reserved space moves, and lack of space cancels the move.
 
 Two full reserved volumes of 240 MiB move to a pool of 512 MiB. Each gets a snapshot while it moves.
