@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
 #include <set>
 
 #include "protocol/host_rules.h"
@@ -32,6 +33,52 @@ std::string describe_host(const proto::HostRecord& host) {
   if (is_host_deleted(host)) return fmt::format("delete host {}", host.name());
   return fmt::format("register host {} with credential ID {:016x} and {}", host.name(),
                      host.credential_id(), format_stock_identity(host));
+}
+
+// Lists the volumes of items, and the snapshots that have mappings.
+template <typename Items>
+std::string describe_move_items(const Items& items) {
+  std::vector<std::string> descriptions;
+  for (const proto::MoveItem& item : items) {
+    const proto::VolumeAccess& access = item.access();
+    if (item.kind() != proto::MoveItem::VOLUME && access.mappings().empty()) continue;
+    std::string& text = descriptions.emplace_back(item.name());
+    if (access.is_shared()) text += ", shared";
+    for (const proto::VolumeAccess::Mapping& mapping : access.mappings()) {
+      text += fmt::format(", mapped to {} {}", mapping.host_name(),
+                          mapping.is_read_only() ? "read-only" : "read-write");
+    }
+    if (!access.writer_host_name().empty()) text += ", claimed by " + access.writer_host_name();
+    if (!access.fences().empty()) text += fmt::format(", with {} fences", access.fences_size());
+  }
+  return fmt::format("{}", fmt::join(descriptions, "; "));
+}
+
+std::string describe_move_command(const PoolState& state, const proto::MoveCommand& command) {
+  if (const proto::MoveExport* move = state.get_exports().find_export(command.move_id())) {
+    const std::string& pool_name = move->destination().pool_name();
+    if (command.has_commit_export()) {
+      return fmt::format("move to pool {}: {}", pool_name, fmt::join(move->volume_names(), "; "));
+    }
+    if (command.has_revert_export() && is_in_cutover(*move)) {
+      return fmt::format("revert the move to pool {}: {}", pool_name,
+                         describe_move_items(move->retained_items()));
+    }
+  }
+  const ImportTable& imports = state.get_imports();
+  const auto& moves =
+      command.has_abandon_import() ? imports.get_activations() : imports.get_imports();
+  const auto entry = moves.find(command.move_id());
+  if (entry == moves.end()) return "";
+  const proto::Import& move = entry->second;
+  if (command.has_abandon_import()) {
+    return fmt::format("abandon and unmap the copies from pool {}: {}", move.source_pool_name(),
+                       fmt::join(move.volume_names(), "; "));
+  }
+  if (!command.has_activate_import() || move.state() != proto::Import::COPYING) return "";
+  return fmt::format(
+      "move from pool {}: {}", move.source_pool_name(),
+      describe_move_items(std::views::transform(move.images(), &proto::MoveImage::item)));
 }
 
 std::string describe_access_command(const PoolState& state, const proto::AccessCommand& command,
@@ -84,6 +131,7 @@ std::string describe_access_change(const PoolState& state, const proto::Command&
       (command.has_close_session() && !command.close_session().keeps_claims())) {
     return describe_detach(state, client_id);
   }
+  if (command.has_move()) return describe_move_command(state, command.move());
   if (command.create_volume().is_shared()) return "share " + command.create_volume().name();
   const VolumeCatalog& catalog = state.get_catalog();
   if (command.has_delete_volume()) {

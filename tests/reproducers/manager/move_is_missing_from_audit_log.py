@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A pool's owner records every change of mappings, claims and fences.
 
 A volume that is mapped to db1 moves to another pair. db1 can then use it there, but no audit record
