@@ -263,9 +263,14 @@ class VolumeClient final : public PoolClient {
 
   Task<> track_location() {
     std::optional<Duration> check_interval = kLocationCheckInterval;
+    bool has_followed_move = false;  // The volume may have moved again since.
     while (true) {
-      if (location_waiters_.empty()) co_await refusal_condition_.wait(check_interval);
+      if (location_waiters_.empty() && !has_followed_move) {
+        co_await refusal_condition_.wait(check_interval);
+      }
+      const Location previous_location = location_;
       const Status status = co_await update_location();
+      has_followed_move = location_ != previous_location;
       if (!status && status.error().code == ErrorCode::kNotFound) check_interval.reset();
       for (Callback<Status>& on_located : std::exchange(location_waiters_, {})) on_located(status);
     }

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """An idle host learns of a move within 5 s, and `pair drain` waits for that.
 
 An idle host's volume moves twice between the pools of pair0. The operator then drains and removes
