@@ -87,6 +87,15 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: '#/components/schemas/Location'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/locations:
+    get:
+      summary: Tell a host where to find the pools of the member pairs
+      x-role: host
+      responses:
+        '200':
+          description: Success
+          content: {application/json: {schema: {$ref: '#/components/schemas/LocationList'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/volumes/{name}/size:
     parameters:
       - $ref: '#/components/parameters/Name'
@@ -997,6 +1006,21 @@ components:
         name: {type: string}
         host: {type: string}
         port: {type: integer, description: 'Of the first pool in pair_pools'}
+        nvme: {$ref: '#/components/schemas/PortalAddress'}
+        iscsi: {$ref: '#/components/schemas/PortalAddress'}
+    PortalAddress:
+      type: object
+      additionalProperties: false
+      required: [host, port]
+      properties:
+        host: {type: string}
+        port: {type: integer, description: 'Of the first pool in pair_pools'}
+    LocationList:
+      type: object
+      additionalProperties: false
+      required: [locations]
+      properties:
+        locations: {type: array, items: {$ref: '#/components/schemas/Location'}}
     Location:
       type: object
       additionalProperties: false

@@ -1,11 +1,14 @@
 #include <list>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "cli/commands/commands.h"
 #include "cli/output.h"
 #include "config/topology.h"
 #include "host/initiator/iscsi_initiator.h"
 #include "host/initiator/pool_connector.h"
+#include "protocol/api/volume_locator.h"
+#include "runtime/condition.h"
 #include "runtime/linux/tcp_connections.h"
 #include "runtime/process/process_environment.h"
 
@@ -18,6 +21,9 @@ struct ConnectArguments {
   bool is_once = false;
   bool is_json = false;
 };
+
+// Keeps the load of all hosts on the managers low.
+constexpr int kScansPerPoolListing = 10;
 
 struct ConnectReport {
   Json volumes = Json::array();
@@ -63,17 +69,50 @@ Task<Status> connect_pools_once(std::list<PoolConnector>& connectors, bool is_js
   co_return combine_errors(report.errors);
 }
 
+// Adds the pools that the host file lacks. Without a manager, that file is the only source.
+Task<Status> add_unlisted_pools(UringRuntime& runtime, const ClusterConfig& cluster,
+                                const std::optional<NvmeIdentity>& identity,
+                                std::list<PoolConnector>& connectors) {
+  const auto pools = co_await list_pools_with_manager(runtime, cluster);
+  if (!pools) co_return forward_error(pools);
+  for (const PoolLocator& pool : *pools) {
+    const auto is_for_pool = [&pool](const PoolConnector& connector) {
+      return connector.get_pool().get_pool().name == pool.get_pool().name;
+    };
+    if (std::ranges::none_of(connectors, is_for_pool))
+      connectors.emplace_back(runtime, pool, identity);
+  }
+  co_return Status();
+}
+
+Task<> run_connectors(UringRuntime& runtime, const ClusterConfig& cluster,
+                      const std::optional<NvmeIdentity>& identity,
+                      std::list<PoolConnector>& connectors, Duration scan_interval) {
+  std::vector<Task<>> tasks;
+  const auto start_new_connectors = [&] {
+    for (PoolConnector& connector : connectors | std::views::drop(tasks.size())) {
+      tasks.push_back(connector.maintain_paths(scan_interval));
+    }
+  };
+  start_new_connectors();
+  while (true) {
+    const Status status = co_await add_unlisted_pools(runtime, cluster, identity, connectors);
+    start_new_connectors();
+    co_await sleep_for(
+        runtime,
+        scan_interval * (status || !status.error().is_retryable() ? kScansPerPoolListing : 1));
+  }
+}
+
 // The paths outlast this process, so that it can be restarted while the volumes are in use.
-void maintain_pools(UringRuntime& runtime, std::list<PoolConnector>& connectors,
-                    Duration scan_interval) {
+void maintain_pools(UringRuntime& runtime, const ClusterConfig& cluster,
+                    const std::optional<NvmeIdentity>& identity,
+                    std::list<PoolConnector>& connectors, Duration scan_interval) {
   if (const Status status = check_tcp_abort_support(); !status) {
     Logger("connect").log_error("a silent controller will pause I/O until a keep-alive timeout: {}",
                                 status.error().message);
   }
-  std::vector<Task<>> tasks;
-  for (PoolConnector& connector : connectors) {
-    tasks.push_back(connector.maintain_paths(scan_interval));
-  }
+  const Task<> task = run_connectors(runtime, cluster, identity, connectors, scan_interval);
   const std::jthread signal_waiter([&runtime] {
     wait_for_stop_signal();
     runtime.stop();
@@ -104,9 +143,11 @@ Status connect_host(const ClusterConfig& cluster, const ConnectArguments& argume
     connectors.emplace_back(**runtime, pool, nvme_identity);
   }
   if (arguments.is_once) {
+    std::ignore =
+        (*runtime)->run_task(add_unlisted_pools(**runtime, cluster, nvme_identity, connectors));
     return (*runtime)->run_task(connect_pools_once(connectors, arguments.is_json));
   }
-  maintain_pools(**runtime, connectors, arguments.scan_interval);
+  maintain_pools(**runtime, cluster, nvme_identity, connectors, arguments.scan_interval);
   return {};
 }
 

@@ -254,6 +254,15 @@ Result<ApiResponse> locate_volume(Manager& manager, const ApiRequest& request) {
   return make_json_response(describe_location(*pool));
 }
 
+Result<ApiResponse> list_locations(Manager& manager, const ApiRequest&) {
+  const Result<Membership> membership = manager.catalog.read_membership();
+  if (!membership) return forward_error(membership);
+  Json locations = Json::array();
+  for (const PoolLocator& pool : membership->list_member_pools())
+    locations.push_back(describe_location(pool));
+  return make_json_response({{"locations", locations}});
+}
+
 }  // namespace
 
 std::vector<Route> list_volume_routes() {
@@ -262,6 +271,7 @@ std::vector<Route> list_volume_routes() {
           {"GET", "/v1/volumes/{name}", Role::kReadOnly, show_volume},
           {"DELETE", "/v1/volumes/{name}", Role::kAdministrator, delete_volume},
           {"GET", "/v1/volumes/{name}/location", Role::kHost, locate_volume},
+          {"GET", "/v1/locations", Role::kHost, list_locations},
           {"PUT", "/v1/volumes/{name}/size", Role::kAdministrator, resize_volume},
           {"PATCH", "/v1/volumes/{name}/limits", Role::kAdministrator, set_volume_limits},
           {"PUT", "/v1/volumes/{name}/reserved", Role::kAdministrator, set_volume_reserved},

@@ -15,12 +15,19 @@ namespace {
 constexpr Duration kLookupTimeout = std::chrono::milliseconds(300);
 constexpr Duration kPollInterval = std::chrono::microseconds(500);
 
+constexpr std::array kPortalMembers{std::pair("nvme", &ControllerConfig::nvme_address),
+                                    std::pair("iscsi", &ControllerConfig::iscsi_address)};
+
 ClusterConfig parse_pair(const ClusterConfig& cluster, const Json& location) {
   PairConfig pair{.name = location.at("pair")};
   for (size_t index = 0; index < kControllerCount; ++index) {
     const Json& controller = location.at("controllers").at(index);
     pair.controllers[index] = {.name = controller.at("name"),
                                .address = {controller.at("host"), controller.at("port")}};
+    for (const auto& [key, member] : kPortalMembers) {
+      if (!controller.contains(key)) continue;
+      pair.controllers[index].*member = {controller[key].at("host"), controller[key].at("port")};
+    }
   }
   for (const Json& name : location.at("pair_pools")) pair.pools.push_back({.name = name});
   ClusterConfig extension = cluster;
@@ -39,13 +46,40 @@ Result<PoolLocator> parse_location(const ClusterConfig& cluster, const Json& loc
   return find_pool(entry.first->second, pool_name);
 }
 
-Result<PoolLocator> request_location(const ClusterConfig& cluster, const std::string& name) {
+Result<Json> send_host_request(const ClusterConfig& cluster, const std::string& path) {
   sigset_t signals;
   sigfillset(&signals);  // Above all SIGPIPE, which would end the application.
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  const Result<Json> location = send_api_request(
-      reload_host_credential(cluster),
-      {.path = make_resource_path("volumes", name, "/location"), .timeout = kLookupTimeout});
+  return send_api_request(reload_host_credential(cluster),
+                          {.path = path, .timeout = kLookupTimeout});
+}
+
+Result<std::vector<PoolLocator>> request_pools(const ClusterConfig& cluster) {
+  const Result<Json> listing = send_host_request(cluster, "/v1/locations");
+  if (!listing) return forward_error(listing);
+  std::vector<PoolLocator> pools;
+  for (const Json& location : listing->at("locations")) {
+    const Result<PoolLocator> pool = parse_location(cluster, location);
+    if (!pool) return forward_error(pool);
+    pools.push_back(*pool);
+  }
+  return pools;
+}
+
+template <typename T>
+Task<Result<T>> run_request_on_thread(Clock& clock, std::function<Result<T>()> send_request) try {
+  auto response = std::async(std::launch::async, std::move(send_request));
+  while (response.wait_for(Duration::zero()) != std::future_status::ready) {
+    co_await sleep_for(clock, kPollInterval);
+  }
+  co_return response.get();
+} catch (const std::exception& error) {  // No thread can start, or Asio lacks a system call.
+  co_return make_error(ErrorCode::kUnavailable, "cannot ask a manager: {}", error.what());
+}
+
+Result<PoolLocator> request_location(const ClusterConfig& cluster, const std::string& name) {
+  const Result<Json> location =
+      send_host_request(cluster, make_resource_path("volumes", name, "/location"));
   if (!location) return forward_error(location);
   try {
     return parse_location(cluster, *location);
@@ -64,21 +98,26 @@ Json describe_location(const PoolLocator& pool) {
     location["controllers"].push_back({{"name", controller.name},
                                        {"host", controller.address.host},
                                        {"port", controller.address.port}});
+    for (const auto& [key, member] : kPortalMembers) {
+      const Address& portal = controller.*member;
+      if (portal.port != 0)
+        location["controllers"].back()[key] = {{"host", portal.host}, {"port", portal.port}};
+    }
   }
   for (const PoolConfig& member : pair.pools) location["pair_pools"].push_back(member.name);
   return location;
 }
 
 Task<Result<PoolLocator>> locate_volume_with_manager(Clock& clock, const ClusterConfig& cluster,
-                                                     std::string name) try {
-  auto location =
-      std::async(std::launch::async, request_location, std::cref(cluster), std::move(name));
-  while (location.wait_for(Duration::zero()) != std::future_status::ready) {
-    co_await sleep_for(clock, kPollInterval);
-  }
-  co_return location.get();
-} catch (const std::exception& error) {  // No thread can start, or Asio lacks a system call.
-  co_return make_error(ErrorCode::kUnavailable, "cannot ask a manager: {}", error.what());
+                                                     std::string name) {
+  return run_request_on_thread<PoolLocator>(
+      clock, std::bind_front(request_location, std::cref(cluster), std::move(name)));
+}
+
+Task<Result<std::vector<PoolLocator>>> list_pools_with_manager(Clock& clock,
+                                                               const ClusterConfig& cluster) {
+  return run_request_on_thread<std::vector<PoolLocator>>(
+      clock, std::bind_front(request_pools, std::cref(cluster)));
 }
 
 }  // namespace pairstore

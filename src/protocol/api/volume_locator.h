@@ -12,6 +12,10 @@ namespace pairstore {
 // Returns all that a host needs to connect to pool.
 nlohmann::ordered_json describe_location(const PoolLocator& pool);
 
+// Returns the pools of the member pairs, with the same validity as below.
+Task<Result<std::vector<PoolLocator>>> list_pools_with_manager(Clock& clock,
+                                                               const ClusterConfig& cluster);
+
 // A ClusterClientOptions::locate_volume. The pool can be in a pair that was added after cluster was
 // loaded. Its locator is then valid until the process exits.
 Task<Result<PoolLocator>> locate_volume_with_manager(Clock& clock, const ClusterConfig& cluster,

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`pairstore connect` finds a new pool, and `--once` exits with 1 if a path is missing.
 
 A host's volume moves to a pair that was added after `host create`. `attach` finds it through the
