@@ -106,7 +106,7 @@ class Exchange {
     const std::string header = message_.get_header("Authorization");
     if (!absl::StartsWithIgnoreCase(header, kScheme)) return {};
     // Monitoring and recovery must work while every pool is offline.
-    const bool needs_pool = route.required_role == Role::kAdministrator && !route.is_for_recovery;
+    const bool needs_pool = !route.is_for_recovery;
     const Result<ApiPrincipal> principal =
         authenticate_token(manager_, header.substr(std::strlen(kScheme)), needs_pool);
     if (!principal) {

@@ -1,6 +1,7 @@
 #include "host/client/pool_client_set.h"
 
 #include "config/topology.h"
+#include "host/client/pool_location.h"
 #include "host/client/request_dispatcher.h"
 
 namespace pairstore {
@@ -69,24 +70,10 @@ PoolClient& PoolClientSet::get_client(const PoolLocator& pool, const PoolClientO
 
 Result<PoolLocator> PoolClientSet::resolve_location(const proto::PoolLocation& location) {
   if (auto pool = find_pool(cluster_, location.pool_name())) return pool;
-  if (location.controllers_size() != kControllerCount || location.pool_index() > UINT16_MAX) {
-    return make_error(ErrorCode::kProtocolError,
-                      "the location of pool {} has {} controllers and pool index {}, expected {} "
-                      "controllers and an index up to {}",
-                      location.pool_name(), location.controllers_size(), location.pool_index(),
-                      kControllerCount, UINT16_MAX);
-  }
-  PairConfig pair;
-  for (size_t index = 0; index < kControllerCount; ++index) {
-    const auto& controller = location.controllers(static_cast<int>(index));
-    pair.controllers[index].name = controller.name();
-    pair.controllers[index].address = {controller.host(), static_cast<uint16_t>(controller.port())};
-  }
-  pair.pools.resize(location.pool_index() + 1);
-  pair.pools.back().name = location.pool_name();
-  ClusterConfig& cluster = unlisted_pools_.emplace_back(cluster_);
-  cluster.pairs = {pair};
-  return PoolLocator{.cluster = &cluster, .pool_index = location.pool_index()};
+  Result<PoolLocator> pool =
+      configure_unlisted_pool(location, unlisted_pools_.emplace_back(cluster_));
+  if (!pool) unlisted_pools_.pop_back();
+  return pool;
 }
 
 proto::PoolLocation make_pool_location(const PoolLocator& pool) {

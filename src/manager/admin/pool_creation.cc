@@ -49,9 +49,10 @@ Task<Result<bool>> find_existing_pool(Runtime& runtime, PoolLocator pool, Durati
   }
 }
 
-Task<Status> create_pool(Runtime& runtime, PoolLocator pool, bool is_new_cluster,
-                         Duration timeout) {
+Task<Status> create_pool(Runtime& runtime, PoolLocator pool, bool is_new_cluster, Duration timeout,
+                         std::optional<uint64_t> expected_incarnation) {
   proto::AdminRequest request;
+  if (expected_incarnation) request.set_expected_incarnation(*expected_incarnation);
   request.mutable_create_pool()->set_is_new_cluster(is_new_cluster);
   const auto reply = co_await send_admin_request(runtime, pool, pool.get_pool().home_owner_index,
                                                  request, timeout);

@@ -9,7 +9,8 @@ namespace pairstore {
 Task<Result<bool>> find_existing_pool(Runtime& runtime, PoolLocator pool, Duration timeout);
 
 // Makes the home owner create the pool, and waits until it serves. Does nothing to a pool that the
-// home owner finds on the shelves. See AdminRequest.CreatePool for is_new_cluster.
-Task<Status> create_pool(Runtime& runtime, PoolLocator pool, bool is_new_cluster, Duration timeout);
+// home owner finds on the shelves. See AdminRequest for is_new_cluster and expected_incarnation.
+Task<Status> create_pool(Runtime& runtime, PoolLocator pool, bool is_new_cluster, Duration timeout,
+                         std::optional<uint64_t> expected_incarnation = std::nullopt);
 
 }  // namespace pairstore

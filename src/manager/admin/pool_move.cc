@@ -138,6 +138,15 @@ class PoolMover {
   Task<Result<proto::AdminReply>> request_move(const PoolView& view, bool is_takeover,
                                                TimePoint last_contact_time) {
     proto::AdminRequest request;
+    if (const auto limit = options_.max_takeover_epochs.find(view.pool.get_pool().name);
+        limit != options_.max_takeover_epochs.end()) {
+      if (view.record.takeover_epoch() > limit->second) {
+        co_return make_error(ErrorCode::kStaleRequest,
+                             "{} has taken the pool since this request began",
+                             view.record.current_owner());
+      }
+      request.set_max_takeover_epoch(limit->second);
+    }
     if (can_accept_loss_only_on_source(view, last_contact_time)) {
       request.mutable_take_over()->set_accept_data_loss(true);
       co_return co_await send_admin_request(runtime_, view.pool, 1 - destination_index_, request,

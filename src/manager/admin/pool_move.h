@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,8 @@ struct MoveOptions {
   bool ignore_host_paths = false;  // Move a pool although a host does not reach the destination.
   // A takeover leaves the pools that the partner already serves as they are.
   bool keeps_automatic_giveback = false;
+  // By pool name. The move of a pool that has had a later takeover fails with kStaleRequest.
+  std::map<std::string, uint64_t> max_takeover_epochs;
   // Bounds the wait for a resync, and for each answer of a controller.
   Duration timeout = std::chrono::minutes(2);
   // Called whenever a pool starts to wait for a different reason.

@@ -26,12 +26,14 @@ class MoveEndpoint {
         level >= kFourthFeatureLevel ? kMoveProtocolVersion : kLiveCopyProtocolVersion;
   }
 
-  Task<Status> execute_command(proto::MoveCommand move_command) {
+  Task<Status> execute_command(proto::MoveCommand move_command,
+                               std::optional<uint64_t> catalog_generation = std::nullopt) {
     move_command.set_move_id(move_id_);
     move_command.set_round(round_);
     move_command.set_protocol_version(protocol_version_);
     proto::Command command;
     *command.mutable_move() = std::move(move_command);
+    if (catalog_generation) command.set_expected_catalog_generation(*catalog_generation);
     return client_->execute_command(std::move(command));
   }
 

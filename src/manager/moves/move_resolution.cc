@@ -63,6 +63,11 @@ Task<Status> resume_import(MoveContext& context, const proto::MoveQueryResult& d
   if (destination.imports().empty() || !destination.imports(0).is_suspended()) co_return Status();
   MoveCommand command;
   command.set_resume_import(destination.imports(0).suspension_count());
+  // Fences a force_revert() whose sender has found the destination stopped.
+  proto::Command fence;
+  fence.mutable_advance_catalog_generation();
+  const Status fenced = co_await context.source.get_client().execute_command(fence);
+  if (!fenced) co_return fenced;
   const auto source = co_await context.source.send_query(make_list_moves_query());
   if (!source) co_return forward_error(source);
   if (source->exports().empty() || source->exports(0).state() == MoveExport::CANCELLED) {

@@ -296,12 +296,14 @@ class Mover {
   std::optional<TimePoint> hold_time_;
 };
 
-Task<Status> begin_export(MoveEndpoint& source, MoveCommand command, std::vector<NameList> pages) {
+Task<Status> begin_export(MoveEndpoint& source, MoveCommand command, std::vector<NameList> pages,
+                          std::optional<uint64_t> catalog_generation) {
   Status status;
   size_t sent_count = 0;
   for (; status && sent_count < pages.size(); ++sent_count) {
     *command.mutable_begin_export()->mutable_volume_names() = pages[sent_count];
-    status = co_await source.execute_command(command);
+    status = co_await source.execute_command(command, catalog_generation);
+    catalog_generation.reset();  // The first page has begun the move.
   }
   if (!status && sent_count > 1) {
     // If this fails, the next mover cancels the incomplete move.
@@ -322,8 +324,9 @@ Task<> resume_import_periodically(MoveContext& context) {
   }
 }
 
-Task<Status> execute_once(MoveEndpoint endpoint, MoveCommand command) {
-  const Status status = co_await endpoint.execute_command(std::move(command));
+Task<Status> execute_once(MoveEndpoint endpoint, MoveCommand command,
+                          std::optional<uint64_t> catalog_generation = std::nullopt) {
+  const Status status = co_await endpoint.execute_command(std::move(command), catalog_generation);
   co_await endpoint.close_session();
   co_return status;
 }
@@ -374,7 +377,7 @@ Task<Result<Move>> begin_move(Runtime& runtime, MoveRequest request) {
   const auto pages = divide_names(names, move.source, level);
   if (!pages) co_return forward_error(pages);
   if (level >= kThirdFeatureLevel) begin.set_volume_count(static_cast<uint32_t>(names.size()));
-  const Task<Status> execution = begin_export(source, command, *pages);
+  const Task<Status> execution = begin_export(source, command, *pages, request.catalog_generation);
   status = co_await execution;
   if (!status) co_return forward_error(status);
   co_return move;
@@ -423,10 +426,11 @@ Task<Status> cancel_move(Runtime& runtime, const Move& move, std::string reason)
   return execute_once(MoveEndpoint(runtime, move.source, move.id), command);
 }
 
-Task<Status> force_revert(Runtime& runtime, const Move& move, std::string reason) {
+Task<Status> force_revert(Runtime& runtime, const Move& move, std::string reason,
+                          std::optional<uint64_t> catalog_generation) {
   MoveCommand command;
   command.mutable_revert_export()->set_reason(std::move(reason));
-  return execute_once(MoveEndpoint(runtime, move.source, move.id), command);
+  return execute_once(MoveEndpoint(runtime, move.source, move.id), command, catalog_generation);
 }
 
 }  // namespace pairstore

@@ -22,6 +22,8 @@ struct MoveRequest {
   std::vector<std::string> volume_names;  // They switch to the destination at one point.
   uint64_t max_bytes_per_second = 0;      // Of the copy of snapshots. 0 means no limit.
   uint64_t id = 0;                        // Of a new move. 0 selects a random one.
+  // The source refuses the move with kStaleRequest if it has another.
+  std::optional<uint64_t> catalog_generation;
 };
 
 // Selects one move, or with a move_id of 0 every move of a pool that has not ended.
@@ -45,8 +47,10 @@ Task<Status> finish_move(Runtime& runtime, Move move, proto::MoveProgress progre
 Task<Status> cancel_move(Runtime& runtime, const Move& move, std::string reason);
 
 // Returns the source's retained copy to service without asking the destination, which must never
-// serve again. Has no effect unless the export is in its cutover.
-Task<Status> force_revert(Runtime& runtime, const Move& move, std::string reason);
+// serve again. Has no effect unless the export is in its cutover. See MoveRequest for
+// catalog_generation.
+Task<Status> force_revert(Runtime& runtime, const Move& move, std::string reason,
+                          std::optional<uint64_t> catalog_generation = std::nullopt);
 
 // Ends the import of a move whose source has left the cluster, and ignores move.source. Activated
 // volumes stay in the destination, and a partial copy is deleted.

@@ -6,13 +6,14 @@
 #include "manager/admin/host_path_report.h"
 #include "manager/admin/pool_move.h"
 #include "manager/admin/status_report.h"
-#include "manager/routes/route.h"
+#include "manager/routes/request_fence.h"
 #include "protocol/latency_buckets.h"
 
 namespace pairstore {
 namespace {
 
 constexpr uint64_t kMaxEventLimit = 10000;
+constexpr size_t kMaxPoolMoveAttemptCount = 8;
 constexpr Duration kMoveTimeout = std::chrono::seconds(40);
 
 Json describe_counters(uint64_t bytes, const proto::ReplyStatistics& replies) {
@@ -107,17 +108,39 @@ Result<ApiResponse> move_pools(Manager& manager, const ApiRequest& request) {
   const Result<ControllerLocator> controller =
       find_controller(manager.cluster_file.load_config(), request.parameters.at("name"));
   if (!controller) return forward_error(controller);
-  return respond_with_task(manager, [&controller](Runtime& runtime) {
-    return collect_move_results(kMovePools(runtime, *controller, {.timeout = kMoveTimeout}));
-  });
+  for (size_t count = 1;; ++count) {
+    const auto views = fetch_views_before_response(manager, request, controller->pair_pools);
+    if (!views) return forward_error(views);
+    MoveOptions options{.timeout = kMoveTimeout};
+    for (const PoolView& view : *views) {
+      if (view.record.epoch() == 0) continue;  // No node has answered.
+      options.max_takeover_epochs[view.pool.get_pool().name] = view.record.epoch();
+    }
+    Result<ApiResponse> response = respond_with_task(manager, [&](Runtime& runtime) {
+      return collect_move_results(kMovePools(runtime, *controller, options));
+    });
+    if (response || response.error().code != ErrorCode::kStaleRequest ||
+        count == kMaxPoolMoveAttemptCount)
+      return response;
+  }
+}
+
+Route make_monitoring_route(std::string_view path, decltype(Route::handle) handle,
+                            std::vector<std::string_view> query_parameters = {}) {
+  return {.method = "GET",
+          .path = path,
+          .required_role = Role::kReadOnly,
+          .handle = handle,
+          .query_parameters = std::move(query_parameters),
+          .is_for_recovery = true};
 }
 
 }  // namespace
 
 std::vector<Route> list_monitoring_routes() {
-  return {{"GET", "/v1/status", Role::kReadOnly, report_cluster_state<fetch_status>},
-          {"GET", "/v1/host-paths", Role::kReadOnly, report_cluster_state<fetch_host_paths>},
-          {"GET", "/v1/events", Role::kReadOnly, list_events, {"pair", "type", "limit"}},
+  return {make_monitoring_route("/v1/status", report_cluster_state<fetch_status>),
+          make_monitoring_route("/v1/host-paths", report_cluster_state<fetch_host_paths>),
+          make_monitoring_route("/v1/events", list_events, {"pair", "type", "limit"}),
           {.method = "POST",
            .path = "/v1/controllers/{name}/takeover",
            .required_role = Role::kAdministrator,

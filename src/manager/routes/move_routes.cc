@@ -2,9 +2,9 @@
 #include <absl/strings/numbers.h>
 
 #include "config/topology.h"
-#include "manager/admin/pool_view.h"
 #include "manager/catalog/request_records.h"
 #include "manager/moves/snapshot_groups.h"
+#include "manager/routes/lost_destination.h"
 #include "manager/routes/volume_queries.h"
 #include "protocol/move_rules.h"
 #include "protocol/volume_rules.h"
@@ -14,7 +14,7 @@ namespace {
 
 using proto::MoveExport;
 
-constexpr Duration kMinInspectionTimeout = std::chrono::seconds(1);
+constexpr size_t kMaxMoveAttemptCount = 8;
 
 struct LocatedMove {
   PoolLocator source;
@@ -62,13 +62,9 @@ Result<Move> parse_move_id(Manager& manager, const std::string& id) {
   return Move{.source = *source, .id = move_id};
 }
 
-Result<LocatedMove> fetch_move_by_id(Manager& manager, const std::string& id, Duration timeout) {
-  const Result<Move> move = parse_move_id(manager, id);
-  return move ? fetch_move(manager, move->source, move->id, timeout) : forward_error(move);
-}
-
 Result<LocatedMove> fetch_requested_move(Manager& manager, const ApiRequest& request) {
-  return fetch_move_by_id(manager, request.parameters.at("id"), request.timeout);
+  const Result<Move> move = parse_move_id(manager, request.parameters.at("id"));
+  return move ? fetch_move(manager, move->source, move->id, request.timeout) : forward_error(move);
 }
 
 // Returns the ID that every attempt of the request gives its move, so that source begins it once.
@@ -90,6 +86,35 @@ Result<uint64_t> reserve_move_id(Manager& manager, const ApiRequest& request,
                     move->source.get_pool().name);
 }
 
+// Reads the source's generation before it checks that the request has no response. An attempt that
+// fences the source therefore knows that no earlier one can still begin the move.
+Result<Move> begin_requested_move(Manager& manager, const ApiRequest& request,
+                                  MoveRequest parameters) {
+  for (size_t count = 0; count < kMaxMoveAttemptCount; ++count) {
+    const auto family = manager.pools.query_family(
+        parameters.source, parameters.volume_names.front(), request.timeout);
+    const auto move_id =
+        family ? reserve_move_id(manager, request, parameters.source) : forward_error(family);
+    if (!move_id) return forward_error(move_id);
+    parameters.id = *move_id;
+    parameters.catalog_generation = family->catalog_generation();
+    Result<Move> move = manager.pools.run_task<Move>(
+        [&](Runtime& runtime) { return begin_move(runtime, parameters); });
+    if (move || move.error().code != ErrorCode::kStaleRequest) return move;
+  }
+  return make_error(ErrorCode::kUnavailable, "other requests keep fencing pool {}; retry later",
+                    parameters.source.get_pool().name);
+}
+
+// Fences the attempts that have reserved id, and returns the move if one of them has begun it.
+Result<LocatedMove> resolve_reserved_move(Manager& manager, const std::string& id,
+                                          Duration timeout) {
+  const Result<Move> move = parse_move_id(manager, id);
+  const Status fenced =
+      move ? manager.catalog.fence_pool(move->source, timeout) : forward_error(move);
+  return fenced ? fetch_move(manager, move->source, move->id, timeout) : forward_error(fenced);
+}
+
 // A move counts as finished only once its destination no longer depends on its source.
 Json describe_requested_move(Manager& manager, LocatedMove move) {
   if (move.state.state() == MoveExport::FINISHED &&
@@ -102,6 +127,20 @@ Json describe_requested_move(Manager& manager, LocatedMove move) {
 Result<ApiResponse> make_move_response(Manager& manager, const Result<LocatedMove>& move) {
   if (!move) return forward_error(move);
   return make_json_response(describe_requested_move(manager, *move));
+}
+
+// A lower bound, which omits the blocks that only several snapshots share.
+uint64_t estimate_required_bytes(const proto::QueryResult& contents, const NameSet& volume_names) {
+  uint64_t required_bytes = 0;
+  for (const proto::VolumeInfo& volume : contents.volumes()) {
+    if (!volume_names.contains(split_snapshot_name(volume.name()).first)) continue;
+    if (is_snapshot_name(volume.name())) {
+      required_bytes += volume.exclusive_bytes();
+    } else {
+      required_bytes += volume.limits().is_reserved() ? volume.size_bytes() : volume.used_bytes();
+    }
+  }
+  return required_bytes;
 }
 
 // Prefers the destination of a move of the first volume, so that a repeated request finds that
@@ -134,8 +173,14 @@ Result<PoolLocator> choose_destination(Manager& manager, const MoveRequest& move
   for (const PoolLocator& pool : *pools) {
     if (pool.get_pool().name == expected_pool_name) return pool;
   }
-  const Result<LocatedVolume> volume = fetch_volume(manager, move.volume_names.front(), timeout);
-  return manager.placer.choose_pool(*pools, volume ? volume->info.size_bytes() : 0);
+  const NameSet names(move.volume_names.begin(), move.volume_names.end());
+  const auto contents = manager.pools.query_pool(
+      move.source, names.size() == 1 ? make_family_selector(*names.begin()) : "", timeout);
+  if (!contents) return forward_error(contents);
+  const proto::VolumeInfo* volume = find_volume_info(*contents, move.volume_names.front());
+  return manager.placer.choose_pool(
+      manager.placer.select_pools_with_space(*pools, estimate_required_bytes(*contents, names)),
+      volume == nullptr ? 0 : volume->size_bytes());
 }
 
 // Adds the volumes that the request's member "with_group" selects.
@@ -166,7 +211,8 @@ Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
   const Result<std::string> earlier_id = read_request_effect(*manager.store, request.id);
   if (!earlier_id) return forward_error(earlier_id);
   if (!earlier_id->empty()) {
-    const Result<LocatedMove> earlier = fetch_move_by_id(manager, *earlier_id, request.timeout);
+    const Result<LocatedMove> earlier =
+        resolve_reserved_move(manager, *earlier_id, request.timeout);
     if (earlier || earlier.error().code != ErrorCode::kNotFound)
       return make_move_response(manager, earlier);
   }
@@ -181,12 +227,8 @@ Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
   // Reports an offline destination now, instead of leaving the move to wait for it.
   const auto family =
       manager.pools.query_pool(*destination, parameters.volume_names.front(), request.timeout);
-  const auto move_id = family ? reserve_move_id(manager, request, *source) : forward_error(family);
-  if (!move_id) return forward_error(move_id);
-  parameters.id = *move_id;
-
-  const Result<Move> move = manager.pools.run_task<Move>(
-      [&](Runtime& runtime) { return begin_move(runtime, parameters); });
+  const Result<Move> move =
+      family ? begin_requested_move(manager, request, parameters) : forward_error(family);
   if (!move) return forward_error(move);
   manager.moves.start_move(*move);
   const Result<LocatedMove> started = fetch_move(manager, *source, move->id, request.timeout);
@@ -218,61 +260,6 @@ Result<ApiResponse> show_move(Manager& manager, const ApiRequest& request) {
   return make_move_response(manager, fetch_requested_move(manager, request));
 }
 
-Task<Result<PoolView>> inspect_destination(Runtime& runtime, PoolLocator pool) {
-  // The view takes several heartbeat intervals to notice an unreachable owner.
-  const Duration timeout = std::max<Duration>(kMinInspectionTimeout,
-                                              5 * pool.get_settings().detection.heartbeat_interval);
-  co_return co_await fetch_pool_view(runtime, pool, timeout);
-}
-
-Status check_destination_is_lost(Manager& manager, const MoveExport& state, Duration timeout) {
-  const std::string& name = state.destination().pool_name();
-  if (!state.is_prepared()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "release 0.1.0 committed the move, so only pool {} has the volumes", name);
-  }
-  // The operator has given up a pool that is no longer in the cluster file.
-  const Result<PoolLocator> pool = manager.catalog.find_member_pool(name);
-  if (!pool) return {};
-  const bool has_answered =
-      manager.pools.query_pool(*pool, state.volume_names(0), timeout).has_value();
-  const Result<PoolView> view = manager.pools.run_task<PoolView>(
-      [&](Runtime& runtime) { return inspect_destination(runtime, *pool); });
-  if (!view) return forward_error(view);
-  if (has_answered || view->is_owner_unreachable) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "pool {} is online and may have newer data; the move ends by itself once a "
-                      "manager reaches it, see `pairstore move list`",
-                      name);
-  }
-  // Only a controller that restarts withholds the copy.
-  for (size_t index = 0; index < kControllerCount; ++index) {
-    const Result<proto::PoolStatus>& reply = view->replies[index];
-    if (!reply && !is_authentication_error(reply.error())) continue;
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "controller {} is running, so pool {} may serve the volumes again; stop both "
-                      "of its controllers first",
-                      view->get_controller_name(index), name);
-  }
-  return {};
-}
-
-// Sets the catalog first: if the revert then fails, the move is still listed for a retry.
-Status abandon_destination(Manager& manager, const LocatedMove& found, Duration timeout) {
-  Status status = check_destination_is_lost(manager, found.state, timeout);
-  const std::string& lost_pool_name = found.state.destination().pool_name();
-  for (const std::string& name : found.state.volume_names()) {
-    if (status) status = manager.catalog.reassign_name(name, found.source, lost_pool_name);
-  }
-  if (!status) return status;
-  // Most pools may be lost, so this cannot be required. A reconciler retries it.
-  std::ignore = manager.records.confirm_records(timeout / 2);
-  const Move move{.source = found.source, .id = found.state.move_id()};
-  return manager.pools.run_task<void>([&](Runtime& runtime) {
-    return force_revert(runtime, move, "an operator gave up the destination pool");
-  });
-}
-
 Result<ApiResponse> delete_move(Manager& manager, const ApiRequest& request) {
   ObjectReader body(request.body);
   const bool accepts_data_loss = body.read_boolean("accept_data_loss").value_or(false);
@@ -280,7 +267,8 @@ Result<ApiResponse> delete_move(Manager& manager, const ApiRequest& request) {
   const Result<LocatedMove> found = fetch_requested_move(manager, request);
   if (!found) return forward_error(found);
   if (accepts_data_loss && is_in_cutover(found->state)) {
-    const Status status = abandon_destination(manager, *found, request.timeout);
+    const Status status =
+        abandon_destination(manager, found->source, found->state, request.timeout);
     if (!status) return forward_error(status);
   }
   // After a revert, the cancellation fails only if the move had finished first.

@@ -1,6 +1,6 @@
 #include "config/topology.h"
 #include "manager/admin/pool_creation.h"
-#include "manager/routes/route.h"
+#include "manager/routes/request_fence.h"
 
 namespace pairstore {
 namespace {
@@ -61,10 +61,15 @@ Result<ApiResponse> create_missing_pool(Manager& manager, const ApiRequest& requ
       pool ? is_existing_pool(manager, *pool, request.timeout) : forward_error(pool);
   if (!exists) return forward_error(exists);
   if (*exists) return make_json_response({{"created", false}});
+  const auto views = fetch_views_before_response(manager, request, {*pool});
+  if (!views) return forward_error(views);
+  const auto& home_owner = views->front().replies[pool->get_pool().home_owner_index];
+  if (!home_owner) return forward_error(home_owner);
   Status status = may_recreate ? Status() : check_pool_is_new(manager, *pool, request.timeout);
   if (status) {
     status = manager.pools.run_task<void>([&](Runtime& runtime) {
-      return create_pool(runtime, *pool, /*is_new_cluster=*/false, request.timeout);
+      return create_pool(runtime, *pool, /*is_new_cluster=*/false, request.timeout,
+                         home_owner->incarnation());
     });
   }
   if (!status) return forward_error(status);

@@ -15,8 +15,8 @@ struct Route {
   Result<ApiResponse> (*handle)(Manager& manager, const ApiRequest& request);
   std::vector<std::string_view> query_parameters = {};  // Under /v1, any other is refused.
   bool has_secret_response = false;  // A success is then not recorded in the store.
-  // It brings pools online, so it must work while no pool answers, or the store is unavailable.
-  // A repetition must destroy no data.
+  // It reports an outage or brings pools online, so it must work while no pool answers, or the
+  // store is unavailable. A repetition must destroy no data.
   bool is_for_recovery = false;
 };
 

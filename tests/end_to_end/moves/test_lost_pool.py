@@ -85,6 +85,25 @@ def test_operator_takes_the_volume_back_from_a_lost_destination(cluster, content
     verify_contents(cluster, contents)
 
 
+def test_silent_destination_is_abandoned_only_after_its_removal(cluster, contents):
+    start_move_and_wait_for_commit(cluster, "pair1")
+    cluster.run_dev("kill", "pair1-a-watchdog", "pair1-b-watchdog")
+    cluster.run_dev("pause", "pair1-a", "pair1-b")
+    assert "pair remove" in cluster.run(*FORCED_CANCELLATION, expected_status=1).stderr
+    original_text = cluster.config_path.read_text()
+    replacement = cluster.directory / "cluster.new"
+    replacement.write_text("\n\n".join(
+        table for table in original_text.split("\n\n") if 'name = "pair1' not in table))
+    replacement.rename(cluster.config_path)
+    try:
+        cluster.run("pair", "remove", "pair1")
+        cluster.run(*FORCED_CANCELLATION)
+        verify_contents(cluster, contents)
+    finally:
+        cluster.config_path.write_text(original_text)  # `dev down` stops the listed nodes.
+        cluster.run_dev("kill", "pair1-a", "pair1-b")
+
+
 def test_host_never_reads_the_copy_of_a_destination_that_returns(cluster, contents):
     cluster.run("volume", "reserve", "data")
     start_move_and_wait_for_commit(cluster, "pair1")

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """`move cancel --accept-data-loss` is refused while the destination is online.
 
 After a move's cutover, the destination's pair is deleted from the cluster file, but keeps running.

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`pair drain` moves a pair's volumes, and can be repeated.
 
 Pools have 64 MiB. One pool of pair1 holds 40 MiB, and the other is empty but has a large thin

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A token whose revocation has succeeded is never accepted again.
 
 After `token revoke`, both controllers stop, and the token's keys in etcd get their earlier values,

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """After `move cancel --accept-data-loss`, no write to the abandoned copy is acknowledged.
 
 After a move's cutover, the manager's machine loses its route to the destination's controllers and
