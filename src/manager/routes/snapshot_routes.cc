@@ -14,7 +14,7 @@ namespace {
 using SnapshotSet = proto::Command::SnapshotSet;
 
 // Leaves space for the command's other fields, such as its success record.
-constexpr size_t kMaxAtomicDeletionSize = kMaxCommandSize - 512;
+constexpr size_t kMaxGroupCommandSize = kMaxCommandSize - 512;
 
 Json describe_snapshot(const LocatedVolume& snapshot) {
   const auto [volume_name, name] = split_snapshot_name(snapshot.info.name());
@@ -57,12 +57,14 @@ Result<SnapshotSet> parse_snapshot_set(ObjectReader body) {
 // The pool applies command atomically and it changes no catalog entry, so one intent suffices.
 Result<ApiResponse> change_snapshot_set(Manager& manager, const ApiRequest& request,
                                         const SnapshotSet& snapshots, Change change) {
-  if (change.command.ByteSizeLong() > kMaxCommandSize) {
+  // A new group must also fit into a restore.
+  const size_t size_limit =
+      change.command.has_create_snapshot() ? kMaxGroupCommandSize : kMaxCommandSize;
+  if (change.command.ByteSizeLong() > size_limit) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the names of {} volumes need a command of {} bytes, but the limit is {}; "
                       "split the volumes into several commands",
-                      snapshots.volume_names_size(), change.command.ByteSizeLong(),
-                      kMaxCommandSize);
+                      snapshots.volume_names_size(), change.command.ByteSizeLong(), size_limit);
   }
   change.name = make_snapshot_name(snapshots.volume_names(0), snapshots.name());
   const auto& names = snapshots.volume_names();
@@ -96,7 +98,7 @@ Result<std::optional<PoolLocator>> find_atomic_deletion_pool(Manager& manager,
                                                              const SnapshotSet& snapshots,
                                                              bool& has_deleted_volume,
                                                              Duration timeout) {
-  if (snapshots.volume_names_size() == 1 || snapshots.ByteSizeLong() > kMaxAtomicDeletionSize)
+  if (snapshots.volume_names_size() == 1 || snapshots.ByteSizeLong() > kMaxGroupCommandSize)
     return std::nullopt;
   const auto family = manager.catalog.fetch_family(
       make_snapshot_name(snapshots.volume_names(0), snapshots.name()), timeout);
