@@ -13,6 +13,7 @@
 #include "daemon/daemon_options.h"
 #include "journal/journal_region.h"
 #include "runtime/condition.h"
+#include "runtime/linux/socket_listener.h"
 #include "runtime/tls/certificates.h"
 
 namespace pairstore {
@@ -50,9 +51,14 @@ Status check_controller_startup(const ClusterConfig& cluster, size_t pair_index,
                                 size_t controller_index) {
   if (const auto key = load_master_key(cluster); !key) return forward_error(key);
   const PairConfig& pair = cluster.pairs[pair_index];
+  const ControllerConfig& controller = pair.controllers[controller_index];
+  for (const Address& address : {controller.address, controller.link_address,
+                                 controller.nvme_address, controller.iscsi_address}) {
+    if (address.port == 0) continue;
+    if (Status status = check_local_address(address); !status) return status;
+  }
   if (is_tls_required(cluster)) {
-    const auto key =
-        load_server_key(get_tls_options(cluster, pair.controllers[controller_index].name));
+    const auto key = load_server_key(get_tls_options(cluster, controller.name));
     if (!key) return forward_error(key);
   }
   for (size_t pool_index = 0; pool_index < pair.pools.size(); ++pool_index) {

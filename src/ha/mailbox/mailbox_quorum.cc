@@ -22,6 +22,23 @@ proto::MailboxRecord make_initial_record(const PoolLocator& pool) {
   return record;
 }
 
+std::string describe_missing_voters(const PoolLocator& pool, const ShelfStates& states,
+                                    const PoolIdentity& identity, std::bitset<kShelfCount> voters) {
+  std::string description;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (voters[index]) continue;
+    std::string cause = states[index] ? "empty or rolled back" : "unreachable";
+    if (const Status& status = identity.shelf_statuses[index]; !status) {
+      cause = fmt::format("refused ({})", status.error().message);
+    }
+    description += fmt::format("{}{} is {}", description.empty() ? "" : ", ",
+                               pool.get_pair().shelves[index].name, cause);
+  }
+  return description;
+}
+
+}  // namespace
+
 Status check_compatibility(const PoolLocator& pool, const proto::MailboxRecord& record) {
   if (record.format_version() == 0 || record.format_version() > kMailboxFormatVersion) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -53,23 +70,6 @@ Status check_compatibility(const PoolLocator& pool, const proto::MailboxRecord& 
   }
   return {};
 }
-
-std::string describe_missing_voters(const PoolLocator& pool, const ShelfStates& states,
-                                    const PoolIdentity& identity, std::bitset<kShelfCount> voters) {
-  std::string description;
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    if (voters[index]) continue;
-    std::string cause = states[index] ? "empty or rolled back" : "unreachable";
-    if (const Status& status = identity.shelf_statuses[index]; !status) {
-      cause = fmt::format("refused ({})", status.error().message);
-    }
-    description += fmt::format("{}{} is {}", description.empty() ? "" : ", ",
-                               pool.get_pair().shelves[index].name, cause);
-  }
-  return description;
-}
-
-}  // namespace
 
 Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfStates& states,
                                           ShelfVersions known_versions,

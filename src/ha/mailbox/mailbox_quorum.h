@@ -46,4 +46,7 @@ ShelfVersions merge_shelf_versions(ShelfVersions versions, const EncodedShelfVer
 void update_known_versions(ShelfVersions& known_versions, size_t shelf_index,
                            const proto::MailboxRecord& record);
 
+// Fails if this release, with the cluster file of pool, cannot serve the pool of record.
+Status check_compatibility(const PoolLocator& pool, const proto::MailboxRecord& record);
+
 }  // namespace pairstore

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "config/units.h"
+#include "ha/mailbox/mailbox_quorum.h"
 #include "manager/admin/admin_client.h"
 #include "manager/admin/host_path_report.h"
 #include "manager/admin/running_configuration.h"
@@ -49,7 +50,7 @@ Status check_configuration_change(const PoolView& view, size_t restarting_index)
                       "the cluster file",
                       format_size(capacity), required_bytes);
   }
-  return {};
+  return check_compatibility(view.pool, view.record);
 }
 
 // Restarts one controller.

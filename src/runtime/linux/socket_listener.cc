@@ -180,4 +180,18 @@ Result<std::unique_ptr<Listener>> listen_on_socket(
   return group;
 }
 
+Status check_local_address(const Address& address) {
+  const auto candidates = resolve_address(address, NameLookup::kBlocking);
+  if (!candidates) return forward_error(candidates);
+  const auto is_local = [](const SocketAddress& candidate) {
+    const auto socket = create_socket(candidate);
+    return socket &&
+           (bind(socket->get(), candidate.get(), candidate.size) == 0 || errno == EADDRINUSE);
+  };
+  if (std::ranges::any_of(*candidates, is_local)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "this machine cannot listen on {}; check the address in the cluster file",
+                    address.to_string());
+}
+
 }  // namespace pairstore

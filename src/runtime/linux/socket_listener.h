@@ -14,4 +14,7 @@ Result<std::unique_ptr<Listener>> listen_on_socket(
     EventLoop& loop, SocketSampler& sampler, const Address& address,
     Callback<std::unique_ptr<TransportStream>> on_accept);
 
+// Fails if this machine has none of the IP addresses of address, whose port may be in use. Blocks.
+Status check_local_address(const Address& address);
+
 }  // namespace pairstore
