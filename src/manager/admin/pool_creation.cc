@@ -42,7 +42,8 @@ Task<Result<bool>> find_existing_pool(Runtime& runtime, PoolLocator pool, Durati
     if (runtime.get_time() >= deadline) {
       co_return make_error(ErrorCode::kUnavailable,
                            "pool {} can be created only while both controllers run, reach all "
-                           "three shelves and know of no earlier pool: {}",
+                           "three shelves and have no journal of an earlier pool (see \"Recreating "
+                           "a pair's pools\" in the runbook): {}",
                            pool.get_pool().name, view.get_offline_reason());
     }
     co_await sleep_for(runtime, pool.get_settings().detection.heartbeat_interval);

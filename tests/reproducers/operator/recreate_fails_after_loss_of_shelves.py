@@ -1,0 +1,34 @@
+"""After the loss of its shelves, a pool can be created again for the restore of a backup.
+
+docs/runbook.md says to restore the volumes of a pool that has lost two shelves, and names
+`pool create PAIR --recreate` for empty shelves. The controllers have kept their journals, so the
+command times out. Neither it nor `status` says that the journals must be removed.
+
+--control also removes both journals.
+"""
+
+import shutil
+
+from operator_support import CONTROLLERS, IS_CONTROL, SHELVES, WATCHDOGS, Cluster, run_case
+
+
+def check_case():
+    with Cluster() as cluster:
+        cluster.start()
+        cluster.create_volume("data", "1M")
+        for name in (*WATCHDOGS, *CONTROLLERS, *SHELVES):
+            cluster.stop_node(name)
+        for name in SHELVES:
+            shutil.rmtree(cluster.directory / name)
+        if IS_CONTROL:
+            for name in CONTROLLERS:
+                (cluster.directory / name / "journal").unlink()
+        cluster.run_dev("start", *SHELVES, *CONTROLLERS, *WATCHDOGS)
+        result = cluster.run("pool", "create", "pair0", "--recreate", check=False)
+        return (
+            result.returncode != 0 and "journal" not in result.output,
+            f"pool create --recreate: status {result.returncode}: {result.output}",
+        )
+
+
+run_case(check_case)
