@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 # Extended: it times an emulated guest for minutes.
 """A resize during a takeover, and a change to a read-write mapping, do not appear on Linux.
 
