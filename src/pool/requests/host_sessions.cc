@@ -16,6 +16,17 @@ Duration get_tick_interval(const Settings& settings) {
                   settings.detection.host_timeout / kTicksPerHostTimeout);
 }
 
+// Returns the oldest one. It has ended with its epoch or connection, so no client can resume it.
+std::optional<ClientId> find_fenced_stock_session(const HostSessionTable& sessions) {
+  for (const ClientId client_id : sessions.list_inactive_sessions(TimePoint::max(), SIZE_MAX)) {
+    if (!sessions.check_session(client_id) &&
+        is_stock_instance_name(sessions.get_instance_name(client_id))) {
+      return client_id;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 HostSessions::HostSessions(Clock& clock, PoolLocator pool, PoolState& state, JournalWriter& writer,
@@ -98,10 +109,13 @@ Status HostSessions::check_identity(const proto::OpenSession& request) const {
 Status HostSessions::evict_session_if_full(CredentialId credential_id) {
   const Settings& settings = pool_.get_settings();
   const bool is_administrator = credential_id == kAdministratorCredentialId;
-  if (sessions_.get_session_count() < settings.session.max_count &&
-      (is_administrator ||
-       sessions_.list_sessions(credential_id).size() < settings.connections.max_count_per_host)) {
-    return {};
+  if (is_administrator ||
+      sessions_.list_sessions(credential_id).size() < settings.connections.max_count_per_host) {
+    if (sessions_.get_session_count() < settings.session.max_count) return {};
+    if (const auto client_id = find_fenced_stock_session(sessions_)) {
+      expire_session(*client_id);
+      return {};
+    }
   }
   const auto oldest = sessions_.find_least_recently_active(
       is_administrator ? std::nullopt : std::optional(credential_id));

@@ -33,7 +33,8 @@ class HostSessions {
   [[nodiscard]] TimePoint get_session_time() const { return session_time_; }
 
  private:
-  // At a limit, expires a session of the same credential, or for the administrator any session.
+  // At a limit, expires a stock host's fenced session, or else one of the same credential, or for
+  // the administrator any session.
   Status evict_session_if_full(CredentialId credential_id);
   [[nodiscard]] Status check_identity(const proto::OpenSession& request) const;
   // Starts the writer rules of feature level 4, before the first session that opens at that level.

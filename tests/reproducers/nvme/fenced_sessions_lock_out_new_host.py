@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 # Extended: it takes minutes.
 """Each takeover leaks one session per NVMe host, until no new host can connect.
 
