@@ -11,7 +11,10 @@ namespace pairstore {
 
 // Of an encoded proto::PersistentReservation. A move carries it in one command.
 inline constexpr size_t kMaxPersistentReservationSize = 12 * kKiB;
-static_assert(kMaxPersistentReservationSize < kMaxCommandSize);
+// Up to this count, registrations have the larger limit, which allows for the longest host names.
+inline constexpr int kGuaranteedRegistrationCount = 100;
+inline constexpr size_t kMaxGuaranteedReservationSize = 31 * kKiB / 2;
+static_assert(kMaxGuaranteedReservationSize < kMaxCommandSize);
 
 // Tells apart the initiators of one host. A stock host's request has it in HostRequest::flags.
 using InitiatorId = uint32_t;

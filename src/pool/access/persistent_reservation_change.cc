@@ -81,9 +81,13 @@ class ReservationEditor {
     *own->mutable_registrant() = command_.sender();
     own->set_key(command_.action_key());
     if (is_held_by_all_registrants(state_.type())) own->set_is_holder(true);
-    if (!is_new || state_.ByteSizeLong() <= kMaxPersistentReservationSize) return {};
+    const size_t max_size = command_.has_guaranteed_count() &&
+                                    state_.registrations_size() <= kGuaranteedRegistrationCount
+                                ? kMaxGuaranteedReservationSize
+                                : kMaxPersistentReservationSize;
+    if (!is_new || state_.ByteSizeLong() <= max_size) return {};
     return make_error(ErrorCode::kLimitExceeded, "{} registrations exceed the limit of {} bytes",
-                      state_.registrations_size(), kMaxPersistentReservationSize);
+                      state_.registrations_size(), max_size);
   }
 
   Status acquire_reservation() {

@@ -120,6 +120,7 @@ Result<proto::PersistentReservationCommand> PersistentReservationHandler::author
   }
   if (!status) return forward_error(status);
   command->clear_peer_address();
+  command->set_has_guaranteed_count(writer_.has_feature_level(kFourthFeatureLevel));
   command->mutable_sender()->set_host_name(host->name());
   command->mutable_sender()->set_host_registration_id(host->registration_id());
   return std::move(*command);

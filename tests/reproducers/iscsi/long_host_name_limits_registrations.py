@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A volume stores fewer than 100 registrations if its hosts have long names.
 
 Promise: 12 KiB of registrations per volume, at least 100 with Debian's IQNs. A name has up to 63
