@@ -36,6 +36,7 @@ struct HostPath {
   // is_checked.
   bool awaits_path_checks = false;
   bool is_checked = false;  // The host's multipath software checks it regularly.
+  bool is_silent = false;   // It is open, but does not count, because the host is not heard on it.
 
   bool operator==(const HostPath&) const = default;
 };

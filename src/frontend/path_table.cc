@@ -12,6 +12,9 @@
 namespace pairstore {
 namespace {
 
+// A path that has timed out is unlikely to return at the host's next attempt.
+constexpr Duration kSilentPathTimeout = std::chrono::seconds(2);
+
 proto::HostPathList::Path encode_path(std::string_view protocol, const HostPath& path) {
   proto::HostPathList::Path entry;
   entry.set_protocol(std::string(protocol));
@@ -172,7 +175,8 @@ void PathTable::encode_local_paths() {
   proto::HostPathList list;
   for (const ProtocolPaths& protocol : local_paths_) {
     for (const HostPath& path : protocol.paths) {
-      if (!path.is_relayed) *list.add_paths() = encode_path(protocol.traits.name, path);
+      if (!path.is_relayed && !path.is_silent)
+        *list.add_paths() = encode_path(protocol.traits.name, path);
     }
   }
   for (const auto& [key, expiry_time] : disconnect_expiry_times_) {
@@ -193,6 +197,12 @@ void PathTable::set_delivery_reports(const DeliveryReports& reports) {
 void PathTable::add_local_paths() {
   for (const ProtocolPaths& protocol : local_paths_) {
     for (const HostPath& path : protocol.paths) {
+      if (path.is_silent) {
+        const auto entry =
+            clients_.find(ClientKey{protocol.traits.name, path.credential_id, path.client_id});
+        if (entry != clients_.end()) entry->second.has_silent_path = true;
+        continue;
+      }
       Client& client = add_client(protocol.traits, path);
       (path.is_relayed ? client.paths.is_relayed : client.paths.is_direct) = true;
       client.is_local_path_checked |= path.is_checked;
@@ -261,6 +271,7 @@ void PathTable::rebuild_clients(bool has_partner_failed) {
   add_partner_paths();
   for (auto& [key, client] : clients_) {
     const ClientPaths& previous = client.previous_paths;
+    client.has_silent_path &= !client.paths.is_direct;
     if (client.paths == previous) continue;
     if (client.paths.is_direct || (client.paths.reaches_partner && !previous.reaches_partner)) {
       client.has_disconnected = false;
@@ -332,7 +343,8 @@ std::optional<std::string> PathTable::find_stalled_host() const {
   for (const auto& [key, client] : clients_) {
     if (!client.host_name.empty() && !client.traits.has_relay && !client.paths.is_direct &&
         client.paths.reaches_partner &&
-        now - client.change_time > client.traits.reconnect_timeout) {
+        now - client.change_time >
+            (client.has_silent_path ? kSilentPathTimeout : client.traits.reconnect_timeout)) {
       return client.host_name;
     }
   }

@@ -86,7 +86,7 @@ class PathTable {
   // True if hosts need this controller, and none of them reaches it directly.
   [[nodiscard]] bool are_all_hosts_cut_off() const;
   // Returns the name of a host that has no relay, and has reached only the partner for longer than
-  // it needs to reconnect.
+  // it needs to reconnect, or briefly after its direct path has become silent.
   [[nodiscard]] std::optional<std::string> find_stalled_host() const;
   // Returns one entry per host and protocol, with the worst state that any of its clients has.
   [[nodiscard]] std::vector<proto::HostPathStatus> describe_hosts() const;
@@ -101,6 +101,7 @@ class PathTable {
     bool is_local_path_checked = false;
     bool is_local_path_probing = false;
     bool is_partner_path_probing = false;
+    bool has_silent_path = false;   // Since it last had a direct one.
     bool has_lost_path = false;     // It has lost a path without disconnecting on purpose.
     bool has_disconnected = false;  // From either controller, on purpose.
     bool has_arrived = false;  // It has had a direct path, or take_arrived_clients() returned it.

@@ -28,6 +28,11 @@ bool is_host_active(const Host& host) {
   return std::ranges::any_of(host.sessions, &Session::is_host_active);
 }
 
+bool has_open_session(const Host& host) {
+  return std::ranges::any_of(
+      host.sessions, [](const Session* session) { return !session->get_connection().is_closed(); });
+}
+
 HostPath get_host_path(const Host& host) {
   return {.credential_id = host.principal.credential_id, .boot_id = host.identity.boot_id};
 }
@@ -74,7 +79,10 @@ ProtocolTraits Target::get_traits() const { return kIscsiTraits; }
 std::vector<HostPath> Target::list_paths() const {
   std::vector<HostPath> paths;
   for (const auto& [credential_id, host] : hosts_) {
-    if (!is_host_active(host)) continue;
+    if (!is_host_active(host)) {
+      if (has_open_session(host)) paths.emplace_back(get_host_path(host)).is_silent = true;
+      continue;
+    }
     HostPath& path = paths.emplace_back(get_host_path(host));
     path.is_probing = path.awaits_path_checks = true;
     for (const Session* session : host.sessions) {
@@ -256,10 +264,7 @@ void Target::open_pool_session(Host& host) {
 }
 
 void Target::handle_logout(const Host& host) {
-  const auto is_open = [](const Session* session) {
-    return !session->get_connection().is_closed();
-  };
-  if (std::ranges::none_of(host.sessions, is_open)) {
+  if (!has_open_session(host)) {
     portal_.port.report_disconnect(*this, {.credential_id = host.principal.credential_id});
   }
 }

@@ -16,6 +16,8 @@ constexpr Duration kUnusedTimeout = std::chrono::minutes(2);
 constexpr Duration kEventAnswerTimeout = std::chrono::seconds(15);
 // The same for a host that has not enabled ANA events. One that is connecting may be about to.
 constexpr Duration kEventEnableTimeout = std::chrono::seconds(1);
+// A host that adds no I/O queue for this long uses fewer than it has announced.
+constexpr Duration kQueueConnectTimeout = std::chrono::seconds(3);
 // After a handover, the former owner stays non-optimized this long and answers I/O with path
 // errors. SPDK sleeps for 1 s whenever all paths are inaccessible, however briefly.
 constexpr Duration kRedirectionPeriod = std::chrono::seconds(1);
@@ -27,6 +29,7 @@ Bytes compute_data_digest(ByteSpan data) { return compute_hmac_sha256("compare",
 // A command that needs several requests.
 struct Batch {
   size_t unanswered_count;
+  Bytes remaining_data;  // See translate_io_command().
   StatusCode status = StatusCode::kSuccess;
 };
 
@@ -56,7 +59,8 @@ Association::Association(Subsystem& subsystem, const HostView* host, Initiator i
       admin_queue_(admin_queue),
       admin_(subsystem, *admin_queue.connection, statistics_, options),
       redirection_timer_(
-          subsystem.runtime.create_timer([this] { complete_redirected_commands(); })) {
+          subsystem.runtime.create_timer([this] { complete_redirected_commands(); })),
+      continuation_timer_(subsystem.runtime.create_timer([this] { continue_commands(); })) {
   if (host == nullptr) return;
   host_ = get_host_identity(*host);
   credential_ids_ = list_valid_credentials(host->record);
@@ -76,6 +80,7 @@ void Association::attach_queue(Queue& queue) {
   }
   queue.connection->allow_io_transfers();
   io_queues_[queue_id] = &queue;
+  last_queue_age_ = {};
   queue.write_state = write_history_.add_queue();
   update_session();
   queue.connection->set_reading_paused(must_pause_io());
@@ -141,7 +146,9 @@ void Association::handle_io_command(Queue& queue, const Command& command, ByteSp
     handle_reservation_command(queue, command, data);
     return;
   }
-  const auto requests = translate_io_command(command, data, PoolSession::kMaxBatchSize);
+  Bytes remaining_data;
+  const auto requests =
+      translate_io_command(command, data, PoolSession::kMaxBatchSize, remaining_data);
   if (!requests) {
     queue.connection->send_response(command.id, requests.error());
     return;
@@ -154,13 +161,20 @@ void Association::handle_io_command(Queue& queue, const Command& command, ByteSp
     complete_io_command(queue, command, StatusCode::kInternalPathError, {});
     return;
   }
-  const auto batch = requests->size() > 1 ? std::make_shared<Batch>(requests->size()) : nullptr;
+  const auto batch = requests->size() > 1
+                         ? std::make_shared<Batch>(requests->size(), std::move(remaining_data))
+                         : nullptr;
   const auto on_reply = [this, &queue, batch, command](const Result<ByteSpan>& result) {
     StatusCode status = result ? StatusCode::kSuccess : translate_error(command, result.error());
     if (batch) {
       if (!result) batch->status = status;
       if (--batch->unanswered_count > 0) return;
       status = batch->status;
+      if (status == StatusCode::kSuccess && !batch->remaining_data.empty()) {
+        queue.continued_commands.emplace_back(command, std::move(batch->remaining_data));
+        continuation_timer_->start(Duration::zero());
+        return;
+      }
     }
     complete_io_command(queue, command, status, result.value_or(ByteSpan()));
   };
@@ -286,6 +300,19 @@ void Association::complete_redirected_commands() {
   }
 }
 
+void Association::continue_commands() {
+  for (const auto& [queue_id, queue] : std::map(io_queues_)) {
+    for (const auto& [command, data] : std::exchange(queue->continued_commands, {})) {
+      if (is_closed_) return;
+      if (must_pause_io()) {
+        complete_io_command(*queue, command, StatusCode::kInternalPathError, {});
+      } else {
+        handle_io_command(*queue, command, data);
+      }
+    }
+  }
+}
+
 void Association::activate() {
   is_active_ = true;
   update_ana_state();
@@ -392,6 +419,7 @@ void Association::handle_tick(Duration interval) {
   if (is_closed_) return;
   inactivity_.add_tick(interval);
   ana_state_age_.add_tick(interval);
+  last_queue_age_.add_tick(interval);
   check_timeouts();
   host_ ? admin_.report_unidentified_namespaces() : admin_.update_discovery_log();
   if (admin_.get_ana_state() == AnaState::kNonOptimized &&
@@ -414,6 +442,7 @@ void Association::check_timeouts() {
     close("the controller is unused");
   }
   if (!needs_proof_ || admin_.get_ana_state() != AnaState::kOptimized) return;
+  if (is_connecting() || !last_queue_age_.has_exceeded(kEventEnableTimeout)) return;
   if (!admin_.is_event_enabled(kAnaEvent) && ana_state_age_.has_exceeded(kEventEnableTimeout)) {
     close("it has not enabled ANA events, so it must reconnect to use this path");
   } else if (ana_state_age_.has_exceeded(kEventAnswerTimeout)) {
@@ -440,6 +469,12 @@ void Association::release_unused_session() {
 
 bool Association::is_in_use() const {
   return !is_closed_ && is_enabled() && !is_shut_down() && !has_missed_keep_alive(Duration::zero());
+}
+
+// Linux enables events after its last queue.
+bool Association::is_connecting() const {
+  return !admin_.is_event_enabled(kAnaEvent) && get_expected_queue_count() > 0 &&
+         !last_queue_age_.has_exceeded(kQueueConnectTimeout);
 }
 
 bool Association::is_host_reachable(Duration idle_timeout) const {

@@ -21,6 +21,8 @@ struct Queue {
   bool is_attached = false;
   std::vector<uint16_t> redirected_command_ids;  // They have not been completed yet.
   WriteHistory::QueueState write_state;
+  // Deallocations with their remaining ranges.
+  std::vector<std::pair<Command, Bytes>> continued_commands;
 
   [[nodiscard]] bool is_encrypted() const {
     return connection->get_tls_credential_id().has_value();
@@ -91,11 +93,15 @@ class Association {
   [[nodiscard]] bool is_in_use() const;
   // The same, but the host must also have I/O queues.
   [[nodiscard]] bool is_live_path() const { return !io_queues_.empty() && is_in_use(); }
-  // The same, but a host without a keep-alive timeout must have sent a command within idle_timeout.
+  // True if the host is still adding the I/O queues that it has announced.
+  [[nodiscard]] bool is_connecting() const;
+  // As is_live_path(), but a host without a keep-alive timeout must have sent a command within
+  // idle_timeout.
   [[nodiscard]] bool is_host_reachable(Duration idle_timeout) const;
   [[nodiscard]] bool has_keep_alive_timeout() const {
     return admin_.get_keep_alive_timeout() != Duration::zero();
   }
+  [[nodiscard]] bool has_missed_keep_alive(Duration grace_period) const;
   // Returns how many more I/O queues the host has announced.
   [[nodiscard]] size_t get_expected_queue_count() const;
   // Returns those with which the host may authenticate.
@@ -134,6 +140,7 @@ class Association {
   [[nodiscard]] bool may_write(uint32_t namespace_id) const;
   void complete_io_command(Queue& queue, const Command& command, StatusCode status, ByteSpan data);
   void complete_redirected_commands();
+  void continue_commands();
   void close_io_queues();
   void set_ana_state(AnaState state);
   void update_ana_state();
@@ -142,7 +149,6 @@ class Association {
   [[nodiscard]] bool must_pause_io() const;
   void update_io_queue_pauses() const;
   void check_timeouts();
-  [[nodiscard]] bool has_missed_keep_alive(Duration grace_period) const;
 
   Subsystem& subsystem_;
   uint16_t controller_id_;
@@ -158,8 +164,10 @@ class Association {
   WriteHistory write_history_;
   std::unique_ptr<PoolSession> session_;
   std::unique_ptr<Timer> redirection_timer_;
+  std::unique_ptr<Timer> continuation_timer_;
   InactivityTimer inactivity_;
   InactivityTimer ana_state_age_;
+  InactivityTimer last_queue_age_;
   // An I/O queue is older than the ANA state, and the host has not answered the state's event.
   bool needs_proof_ = false;
   bool is_active_ = false;

@@ -16,25 +16,28 @@ Translation translate_to_one_request(const Command& command, HostOpcode opcode) 
   return RequestList{*request};
 }
 
-Translation translate_deallocate(const Command& command, ByteSpan data, size_t max_request_count) {
+Translation translate_deallocate(const Command& command, ByteSpan data, size_t max_request_count,
+                                 Bytes& remaining_data) {
   RequestList requests;
+  bool is_complete = true;
   for (size_t index = 0; index <= (command.dword10 & 0xffU); ++index) {
-    const auto range = consume_struct<DatasetRange>(data);
+    auto range = consume_struct<DatasetRange>(data);
     if (!range) return std::unexpected(StatusCode::kInvalidDataLength);
     if (range->first_sector >= kMaxSectorCount) return std::unexpected(StatusCode::kLbaOutOfRange);
-    const uint64_t end = (range->first_sector + range->sector_count) * kSectorSize;
-    for (uint64_t offset = range->first_sector * kSectorSize; offset < end;
-         offset += kMaxZeroSize) {
-      if (requests.size() == max_request_count) {
-        return std::unexpected(StatusCode::kSizeLimitExceeded);
-      }
-      requests.push_back(
-          {.offset = offset,
-           .length = static_cast<uint32_t>(std::min<uint64_t>(end - offset, kMaxZeroSize)),
-           .volume_id = command.namespace_id,
-           .opcode = HostOpcode::kZero});
+    while (range->sector_count > 0 && requests.size() < max_request_count) {
+      const auto sector_count = std::min<uint32_t>(range->sector_count, kMaxZeroSize / kSectorSize);
+      requests.push_back({.offset = range->first_sector * kSectorSize,
+                          .length = static_cast<uint32_t>(sector_count * kSectorSize),
+                          .volume_id = command.namespace_id,
+                          .opcode = HostOpcode::kZero});
+      range->first_sector += sector_count;
+      range->sector_count -= sector_count;
     }
+    if (range->sector_count == 0) range->first_sector = 0;
+    is_complete &= range->sector_count == 0;
+    append_bytes(remaining_data, view_struct_bytes(*range));
   }
+  if (is_complete) remaining_data.clear();
   return requests;
 }
 
@@ -54,7 +57,8 @@ std::expected<HostRequest, StatusCode> translate_block_command(const Command& co
                      .opcode = opcode};
 }
 
-Translation translate_io_command(const Command& command, ByteSpan data, size_t max_request_count) {
+Translation translate_io_command(const Command& command, ByteSpan data, size_t max_request_count,
+                                 Bytes& remaining_data) {
   switch (command.opcode) {
     case Opcode::kFlush:  // A write is durable when it completes.
       return RequestList();
@@ -66,7 +70,7 @@ Translation translate_io_command(const Command& command, ByteSpan data, size_t m
       return translate_to_one_request(command, HostOpcode::kZero);
     case Opcode::kDatasetManagement:
       if ((command.dword11 & kDeallocateFlag) == 0) return RequestList();  // Only access hints.
-      return translate_deallocate(command, data, max_request_count);
+      return translate_deallocate(command, data, max_request_count, remaining_data);
     default:
       return std::unexpected(StatusCode::kInvalidOpcode);
   }

@@ -12,8 +12,10 @@ std::expected<HostRequest, StatusCode> translate_block_command(const Command& co
                                                                HostOpcode opcode);
 
 // Returns at most max_request_count requests, without request IDs. The payload of a kWrite is data.
+// If the command needs more, remaining_data is set to the data with which to translate it again.
 std::expected<RequestList, StatusCode> translate_io_command(const Command& command, ByteSpan data,
-                                                            size_t max_request_count);
+                                                            size_t max_request_count,
+                                                            Bytes& remaining_data);
 
 StatusCode translate_error(const Command& command, const Error& error);
 

@@ -114,7 +114,6 @@ enum class StatusCode : uint16_t {
   kInvalidLogPage = 0x4109,
   kFeatureNotChangeable = 0x410e,
   kInvalidConnectParameters = 0x4182,
-  kSizeLimitExceeded = 0x4183,
   kInvalidHost = 0x4184,
   kAuthenticationRequired = 0x4191,
   kWriteFault = 0x4280,

@@ -96,12 +96,12 @@ void QueueConnection::abort_incomplete_writes(uint32_t namespace_id) {
 
 void QueueConnection::set_reading_paused(bool is_paused) {
   is_paused_by_caller_ = is_paused;
+  has_held_pdu_ &= is_paused;
   update_reading();
 }
 
 void QueueConnection::update_reading() {
-  const bool is_paused = is_paused_by_caller_ || account_.is_waiting() ||
-                         yield_timer_->is_pending() ||
+  const bool is_paused = has_held_pdu_ || account_.is_waiting() || yield_timer_->is_pending() ||
                          (!is_io_queue_ && stream_->get_queued_bytes() > kMaxAdminDataSize);
   if (std::exchange(is_paused_, is_paused) != is_paused) stream_->set_reading_paused(is_paused);
 }
@@ -111,7 +111,13 @@ bool QueueConnection::admit_pdu(ByteSpan input) {
   // An incomplete header needs no memory, and does not tell how much its PDU needs.
   if (!is_io_queue_ || !header || sizeof(CommonHeader) + input.size() < header->header_length)
     return true;
-  if (account_.try_reserve(get_pdu_bytes(*header, input))) return true;
+  if (is_paused_by_caller_) {
+    ByteSpan rest = input;
+    const auto command = consume_struct<Command>(rest);
+    has_held_pdu_ =
+        header->type != PduType::kCommand || !command || command->opcode != Opcode::kFabrics;
+  }
+  if (!has_held_pdu_ && account_.try_reserve(get_pdu_bytes(*header, input))) return true;
   update_reading();
   return false;
 }

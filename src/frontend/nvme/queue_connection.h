@@ -45,7 +45,7 @@ class QueueConnection final : private StreamHandler {
   void discard_command() { ++completed_count_; }
   // The namespace's writes that still lack data fail with kReservationConflict once it has arrived.
   void abort_incomplete_writes(uint32_t namespace_id);
-  // Takes effect before the next command.
+  // Takes effect before the next PDU other than a Fabrics command, which completes a connect.
   void set_reading_paused(bool is_paused);
   // Stops all input and output. The socket closes when the QueueConnection is destroyed.
   void close() { is_closed_ = true; }
@@ -94,6 +94,7 @@ class QueueConnection final : private StreamHandler {
   bool is_io_queue_ = false;
   bool is_initialized_ = false;
   bool is_paused_by_caller_ = false;
+  bool has_held_pdu_ = false;  // Because of is_paused_by_caller_.
   bool is_paused_ = false;
   bool is_closed_ = false;
   uint8_t digests_ = 0;

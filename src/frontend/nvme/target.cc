@@ -160,8 +160,11 @@ ProtocolTraits Target::get_traits() const { return kTraits; }
 std::vector<HostPath> Target::list_paths() const {
   std::vector<HostPath> paths;
   for (const auto& [id, association] : associations_.get_associations()) {
-    if (association.get_host() && association.is_live_path()) {
-      paths.push_back(association.get_path());
+    if (!association.get_host()) continue;
+    if (association.is_live_path()) {
+      paths.emplace_back(association.get_path()).is_probing = association.is_connecting();
+    } else if (association.has_missed_keep_alive(Duration::zero())) {
+      paths.emplace_back(association.get_path()).is_silent = true;
     }
   }
   return paths;

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A storage failure must pause a host for at most 15 s.
 
 One NVMe host loses its path to the owner, and keeps the one to the partner. Its write waits for

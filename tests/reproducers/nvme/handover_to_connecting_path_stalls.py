@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 # Extended: it times an emulated guest for minutes.
 """`rolling-restart` hands the pool to a path that is still connecting.
 

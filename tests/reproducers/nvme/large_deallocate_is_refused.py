@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A Dataset Management command that deallocates over 512 GiB fails.
 
 The target reports version 1.4 and ONCS bit 2. NVMe 1.4 has no limit for a range, and in NVMe 2.0

@@ -125,8 +125,7 @@ TEST_F(NvmeCommandsTest, InvalidCommandsFailAndKeepTheConnection) {
   EXPECT_EQ(
       execute_io(make_deallocate(kVolumeId, {{.sector_count = 1, .first_sector = 1ULL << 55U}})),
       kLbaOutOfRange);
-  EXPECT_EQ(execute_io(make_deallocate(kVolumeId, {{.sector_count = UINT32_MAX}})),
-            kSizeLimitExceeded);
+  EXPECT_EQ(execute_io(make_deallocate(kVolumeId, {{.sector_count = UINT32_MAX}})), kLbaOutOfRange);
   EXPECT_EQ(execute_io(make_write(99, 0, sector_)), kInvalidNamespace);
   EXPECT_EQ(execute_io(make_block_command(Opcode::kWrite, kVolumeId, 0, kSectorSize)),
             kInvalidDataLength);

@@ -201,5 +201,22 @@ TEST_F(HostPathsTest, NativeHostShowsItsPathsBeforeItsFirstPeriodicKeepalive) {
   EXPECT_EQ(status.hosts(0).partner_path(), proto::PATH_STATE_LIVE);
 }
 
+TEST_F(HostPathsTest, PathThatIsStillAddingQueuesDelaysAHandover) {
+  const Path home = connect_path(0);
+  const Path partner = connect_path(1);
+  const auto set_event_mask = [&](uint32_t mask) {
+    execute_command(*partner.admin, {{.opcode = Opcode::kSetFeatures,
+                                      .dword10 = std::to_underlying(Feature::kEventMask),
+                                      .dword11 = mask}});
+  };
+  set_event_mask(0);
+  execute_command(*partner.admin, make_set_queue_count(8));
+  world_.run_for(seconds(1));
+  EXPECT_THAT(request_handover(), HasSubstr("'alpha'"));
+  set_event_mask(kAnaEvent.mask);
+  world_.run_for(seconds(1));
+  EXPECT_EQ(request_handover(), "");
+}
+
 }  // namespace
 }  // namespace pairstore::nvme
