@@ -166,6 +166,8 @@ Status PoolState::apply_block_record(const JournalRecord& record) {
     generation.index.add_zeroes(header.volume_id, first_sector, sector_count);
     volume_barrier_offsets_[header.volume_id] = read_barrier_offset_;
   }
+  may_have_changed_tables_ |=
+      imports_.consume_reservation(header.volume_id, header.allocation_bytes);
   generation.allocation_bytes += header.allocation_bytes;
   allocation_bytes_ += header.allocation_bytes;
   return {};

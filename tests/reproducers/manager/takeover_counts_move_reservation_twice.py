@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A takeover is a short pause, never an error, and capacity is exact.
 
 A volume of 150 MiB moves to an empty pool of 256 MiB. When 120 MiB have been copied, the
