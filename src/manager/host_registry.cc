@@ -186,7 +186,7 @@ Result<proto::HostRecord> HostRegistry::commit_update(const std::string& name, c
   const bool has_managers = !membership->config->managers.empty();
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   // An update that waits for an offline pool must not block a revocation.
-  const std::unique_lock lock(update_mutex_, std::min(kShortTimeout, timeout));
+  const auto ticket = updates_.acquire_ticket(kShortTimeout);
   for (size_t count = 0;
        count < kMinUpdateAttemptCount || std::chrono::steady_clock::now() < deadline; ++count) {
     const auto start_time = std::chrono::steady_clock::now();
@@ -287,6 +287,8 @@ Result<Status> HostRegistry::update_replicas(const proto::HostRecord& committed_
     if (first_error) first_error = status;
   }
   if (!first_error) return Result<Status>(std::in_place, first_error);
+  // The write would invalidate the transaction of an update, which makes the hosts pending again.
+  if (state->is_present() && !updates_.is_empty()) return {};
   const Result<bool> is_committed =
       store_.commit_transaction({.expected_revisions = {{kStateKey, state->revision}},
                                  .writes = {{kStateKey, std::to_string(membership->revision)}}});

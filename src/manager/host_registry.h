@@ -1,8 +1,7 @@
 #pragma once
 
-#include <mutex>
-
 #include "manager/catalog/catalog.h"
+#include "manager/update_queue.h"
 
 namespace pairstore {
 
@@ -79,7 +78,7 @@ class HostRegistry {
   PoolGateway& pools_;
   Catalog& catalog_;
   // Only keeps the updates of one manager from invalidating each other. The store orders them.
-  std::timed_mutex update_mutex_;
+  UpdateQueue updates_;
 };
 
 }  // namespace pairstore
