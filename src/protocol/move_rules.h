@@ -34,7 +34,7 @@ inline bool needs_third_feature_level(const proto::MoveCommand& command) {
 inline bool needs_fourth_feature_level(const proto::MoveCommand& command) {
   return command.protocol_version() >= kSafeRevertProtocolVersion ||
          command.has_suspend_imports() || command.has_resume_import() ||
-         command.has_abandon_import();
+         command.has_abandon_import() || command.put_image().extends_access();
 }
 
 // For a MoveCommand, a MoveExport or an Import.

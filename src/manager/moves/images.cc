@@ -20,6 +20,40 @@ void adapt_access_to_destination(const MoveContext& context, proto::MoveItem& it
   if (context.destination_level < kFourthFeatureLevel) remove_fourth_level_fields(access);
 }
 
+// Moves the elements of the unbounded lists in item.access to commands that append them again.
+std::vector<proto::MoveCommand> extract_access_pages(proto::MoveItem& item) {
+  constexpr size_t kMaxPageSize = kMaxImageCommandSize / 2;  // The rest is for tags and lengths.
+  std::vector<proto::MoveCommand> pages;
+  size_t page_size = 0;
+  const auto extract_list = [&](auto get_list) {
+    for (auto& element : *std::invoke(get_list, item.mutable_access())) {
+      page_size += element.ByteSizeLong();
+      if (pages.empty() || page_size > kMaxPageSize) {
+        proto::MoveImage& page = *pages.emplace_back().mutable_put_image();
+        page.set_extends_access(true);
+        page.mutable_item()->set_id(item.id());
+        page_size = element.ByteSizeLong();
+      }
+      std::invoke(get_list, pages.back().mutable_put_image()->mutable_item()->mutable_access())
+          ->Add(std::move(element));
+    }
+    std::invoke(get_list, item.mutable_access())->Clear();
+  };
+  extract_list([](proto::VolumeAccess* access) { return access->mutable_mappings(); });
+  extract_list([](proto::VolumeAccess* access) { return access->mutable_writers(); });
+  extract_list([](proto::VolumeAccess* access) { return access->mutable_fences(); });
+  extract_list([](proto::VolumeAccess* access) { return access->mutable_follower_scopes(); });
+  return pages;
+}
+
+Task<Status> execute_in_order(MoveEndpoint& endpoint, std::vector<proto::MoveCommand> commands) {
+  for (const proto::MoveCommand& command : commands) {
+    const Status status = co_await endpoint.execute_command(command);
+    if (!status) co_return status;
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<RoundItems>> list_items(MoveContext& context) {
@@ -68,13 +102,20 @@ Task<Status> put_image(MoveContext& context, proto::MoveImage& image) {
   *command.mutable_put_image() = image;
   if (!is_at_third_level) remove_snapshot_group(*command.mutable_put_image()->mutable_item());
   adapt_access_to_destination(context, *command.mutable_put_image()->mutable_item());
+  std::vector<proto::MoveCommand> commands;
+  if (command.ByteSizeLong() > kMaxImageCommandSize &&
+      context.destination_level >= kFourthFeatureLevel) {
+    commands = extract_access_pages(*command.mutable_put_image()->mutable_item());
+  }
   if (const size_t size = command.ByteSizeLong(); size > kMaxImageCommandSize) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "the mappings, writers, fences and reservation keys of '{}' take {} "
-                         "bytes, and a move carries {}; unmap some hosts until it has moved",
+                         "bytes, and a move carries {}; upgrade the destination, or unmap some "
+                         "hosts until it has moved",
                          image.item().name(), size, kMaxImageCommandSize);
   }
-  const Task<Status> execution = context.destination.execute_command(command);
+  commands.insert(commands.begin(), std::move(command));
+  const Task<Status> execution = execute_in_order(context.destination, std::move(commands));
   if (image.volume_id() != 0) co_return co_await execution;
   // The query saves a round trip, unless it overtakes the command.
   proto::MoveQuery query;

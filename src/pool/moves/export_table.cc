@@ -140,7 +140,8 @@ MoveItem ExportTable::describe_item(const Volume& volume) const {
 
 Result<proto::MoveQueryResult::Redirect> ExportTable::get_redirect(VolumeId volume_id,
                                                                    ClientId client_id,
-                                                                   bool is_incoming) const {
+                                                                   bool is_incoming,
+                                                                   bool is_read_only) const {
   const auto find_index = [volume_id](const VolumeIdList& ids) {
     return static_cast<int>(absl::c_find(ids, volume_id) - ids.begin());
   };
@@ -154,7 +155,9 @@ Result<proto::MoveQueryResult::Redirect> ExportTable::get_redirect(VolumeId volu
       was_withheld ? proto::VolumeAccess::default_instance() : move.source_access(index);
   Status status = access_.check_follower(client_id, access);
   if (status && is_incoming) status = access_.check_incoming_follower(client_id, access);
-  if (!status) return forward_error(status);
+  if (!status && (!is_read_only || status.error().code != ErrorCode::kReservationConflict)) {
+    return forward_error(status);
+  }
   proto::MoveQueryResult::Redirect redirect;
   redirect.set_move_id(move.move_id());
   *redirect.mutable_destination() = move.destination();

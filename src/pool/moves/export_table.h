@@ -30,9 +30,8 @@ class ExportTable {
   [[nodiscard]] const VolumeCatalog& get_catalog() const { return catalog_; }
   [[nodiscard]] proto::MoveItem describe_item(const Volume& volume) const;
   // Requires a moved volume and an open session. Fails if the client may not follow the volume.
-  [[nodiscard]] Result<proto::MoveQueryResult::Redirect> get_redirect(VolumeId volume_id,
-                                                                      ClientId client_id,
-                                                                      bool is_incoming) const;
+  [[nodiscard]] Result<proto::MoveQueryResult::Redirect> get_redirect(
+      VolumeId volume_id, ClientId client_id, bool is_incoming, bool is_read_only = false) const;
 
   static bool accepts_command(const proto::MoveCommand& command);
   // A failed command changes nothing.

@@ -273,6 +273,18 @@ Status ImportTable::check_names_are_free(const std::vector<std::string>& names) 
 
 ImportTable::Operations ImportTable::put_image(Import& move, const MoveImage& image) {
   const VolumeId item_id = image.item().id();
+  if (image.extends_access()) {
+    const auto existing = find_image(move, item_id);
+    if (existing == move.images().end()) {
+      return make_error(ErrorCode::kInvalidArgument, "item {} has no image to extend", item_id);
+    }
+    MoveItem& item =
+        *move.mutable_images(static_cast<int>(existing - move.images().begin()))->mutable_item();
+    proto::VolumeAccess access = item.access();
+    access.MergeFrom(image.item().access());
+    set_item_access(move, access, item);
+    return {};
+  }
   if (const Status status = validate_item(catalog_, move, image.item()); !status) {
     return forward_error(status);
   }

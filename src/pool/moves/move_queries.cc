@@ -9,8 +9,9 @@ namespace {
 using proto::MoveQuery;
 using proto::MoveQueryResult;
 
-// An image is smaller than a command, so a page fits in a frame.
 constexpr size_t kMaxImagesPerPage = 400;
+// A page ends once it has this size, so that it fits in a frame.
+constexpr size_t kImagePageSize = kMaxFrameBodySize / 4;
 
 // Requires a snapshot, which no record changes after the one that creates it.
 bool is_checkpointed(const PoolState& state, VolumeId snapshot_id) {
@@ -54,7 +55,7 @@ Task<MoveQueryHandler::QueryResult> MoveQueryHandler::answer_query(RequestContex
   }
   if (query->has_locate_volume_id()) {
     co_return locate_volume(context.request.client_id, query->locate_volume_id(),
-                            /*is_incoming=*/query->move_id() != 0);
+                            /*is_incoming=*/query->move_id() != 0, query->is_read_only());
   }
   if (context.credential_id != kAdministratorCredentialId) {
     co_return make_error(ErrorCode::kPermissionDenied, "this MoveQuery needs the cluster secret");
@@ -112,8 +113,8 @@ void MoveQueryHandler::start_checkpoint_if_needed(uint64_t required_offset) cons
 }
 
 MoveQueryHandler::QueryResult MoveQueryHandler::locate_volume(ClientId client_id,
-                                                              VolumeId volume_id,
-                                                              bool is_incoming) const {
+                                                              VolumeId volume_id, bool is_incoming,
+                                                              bool is_read_only) const {
   const PoolState& state = dependencies_.state;
   // A fenced client must not follow the volume to a pool where it is not fenced.
   const Status session = state.get_sessions().check_session(client_id);
@@ -127,11 +128,11 @@ MoveQueryHandler::QueryResult MoveQueryHandler::locate_volume(ClientId client_id
     const AccessControl& access = state.get_access();
     const Status status =
         access.check_incoming_follower(client_id, access.describe_volume(volume_id));
-    if (!status) return forward_error(status);
+    if (!status && !is_read_only) return forward_error(status);
   }
   if (volume) return {};
   if (volume.error().code != ErrorCode::kMoved) return forward_error(volume);
-  auto redirect = state.get_exports().get_redirect(volume_id, client_id, is_incoming);
+  auto redirect = state.get_exports().get_redirect(volume_id, client_id, is_incoming, is_read_only);
   if (!redirect) return forward_error(redirect);
   MoveQueryResult result;
   *result.mutable_redirect() = std::move(*redirect);
@@ -152,12 +153,15 @@ MoveQueryHandler::QueryResult MoveQueryHandler::list_images(const MoveQuery& que
     return result;
   }
   const size_t max_count = query.has_first_item_id() ? kMaxImagesPerPage : SIZE_MAX - 1;
+  size_t page_size = 0;
   for (proto::MoveImage& image : imports.list_images(move, query.first_item_id(), max_count + 1)) {
-    if (std::cmp_less(result.images_size(), max_count)) {
+    if (std::cmp_less(result.images_size(), max_count) && page_size < kImagePageSize) {
+      if (query.has_first_item_id()) page_size += image.ByteSizeLong();
       *result.add_images() = std::move(image);
     } else {
       result.set_next_position(image.item().id());
       result.set_has_more(true);
+      break;
     }
   }
   return result;

@@ -32,8 +32,8 @@ class MoveQueryHandler {
   Task<QueryResult> answer_query(RequestContext context, ByteSpan payload);
   [[nodiscard]] proto::MoveQueryResult list_moves(uint64_t move_id) const;
   void start_checkpoint_if_needed(uint64_t required_offset) const;
-  [[nodiscard]] QueryResult locate_volume(ClientId client_id, VolumeId volume_id,
-                                          bool is_incoming) const;
+  [[nodiscard]] QueryResult locate_volume(ClientId client_id, VolumeId volume_id, bool is_incoming,
+                                          bool is_read_only) const;
   [[nodiscard]] QueryResult list_images(const proto::MoveQuery& query) const;
   [[nodiscard]] Task<QueryResult> find_changes(proto::MoveQuery::FindChanges query) const;
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 # Extended: it takes minutes.
 """Mappings move with a volume, and a pair can be drained.
 
