@@ -33,4 +33,12 @@ class Condition {
   std::list<Timer*> waiters_;
 };
 
+// Lets a coroutine wait for task together with the other events of condition.
+template <typename T>
+Task<T> notify_on_completion(Task<T> task, Condition& condition) {
+  T result = co_await task;
+  condition.notify_all();
+  co_return result;
+}
+
 }  // namespace pairstore

@@ -16,9 +16,6 @@ namespace {
 constexpr Duration kLookupRetryDelay = std::chrono::seconds(10);
 constexpr Duration kCutoverPollInterval = std::chrono::milliseconds(50);
 constexpr Duration kClaimRetryInterval = std::chrono::milliseconds(250);
-// Outlasts a usual takeover, and bounds how long an unreachable pool delays the first use of
-// another.
-constexpr Duration kSessionCheckTimeout = std::chrono::seconds(5);
 
 // How long a search that has found a volume waits for other pools to report the same name.
 constexpr Duration kDuplicateSearchTimeout = std::chrono::milliseconds(500);
@@ -114,10 +111,8 @@ Task<Result<VolumeDescription>> ClusterClient::search_cluster(std::string name) 
 Task<Result<VolumeDescription>> ClusterClient::attach_volume(std::string name, AttachMode mode) {
   const Result<VolumeDescription> volume = co_await find_mapped_volume(name);
   if (!volume) co_return volume;
-  // A first session in a pool fences every namesake there, also this process's successor.
-  if (!options_.pool_options.instance_name.empty() && !pools_->has_client(volume->pool)) {
-    co_await pools_->check_sessions(kSessionCheckTimeout);
-  }
+  const Status status = co_await pools_->check_first_use(volume->pool, options_.control_timeout);
+  if (!status) co_return forward_error(status);
   const auto claim = claim_volume(*volume, mode);
   co_return co_await claim;
 }
@@ -144,16 +139,19 @@ Task<Result<VolumeDescription>> ClusterClient::claim_volume(
   *command.mutable_access()->mutable_attach_volume() = conditions;
   const TimePoint start_time = runtime_.get_time();
   const bool is_reopened = writer_clients_.contains(volume.identity.uuid());
-  Status status = co_await get_volume_client(volume).execute_command(command);
+  Status status =
+      co_await get_volume_client(volume).execute_timed_command(command, options_.control_timeout);
   // The earlier client has passed the fences of a move, and then found the volume restored.
   if (is_reopened && !status && status.error().code == ErrorCode::kDataLoss) {
     writer_clients_.erase(volume.identity.uuid());
-    status = co_await get_volume_client(volume).execute_command(command);
+    status =
+        co_await get_volume_client(volume).execute_timed_command(command, options_.control_timeout);
   }
   while (!status && status.error().code == ErrorCode::kClaimPending &&
          runtime_.get_time() - start_time < options_.control_timeout.value_or(Duration::max())) {
     co_await sleep_for(runtime_, kClaimRetryInterval);
-    status = co_await get_volume_client(volume).execute_command(command);
+    status =
+        co_await get_volume_client(volume).execute_timed_command(command, options_.control_timeout);
   }
   if (!status) co_return forward_error(status);
   co_return volume;

@@ -11,6 +11,13 @@ constexpr uint64_t kFirstBindingSequenceNumber = uint64_t{1} << 63U;
 
 }  // namespace
 
+void ConnectionBinder::inherit_progress(const ConnectionBinder& predecessor) {
+  earlier_tokens_ = token_history_ = predecessor.token_history_;
+  last_sequence_number_ = predecessor.last_sequence_number_;
+  first_unconfirmed_sequence_number_ = predecessor.first_unconfirmed_sequence_number_;
+  unconfirmed_batches_ = predecessor.unconfirmed_batches_;
+}
+
 void ConnectionBinder::handle_new_owner() {
   ++connection_count_;
   bound_client_id_ = 0;
@@ -75,6 +82,8 @@ void ConnectionBinder::send_binding(ClientId client_id) {
     token_ = runtime_.generate_random() +
              static_cast<uint64_t>(runtime_.get_time().time_since_epoch().count());
   }
+  if (token_history_.empty() || token_history_.back() != token_) token_history_.push_back(token_);
+  if (token_history_.size() > kMaxEarlierTokenCount) token_history_.pop_front();
   proto::ConnectionBinding binding;
   binding.set_token(token_);
   binding.mutable_earlier_tokens()->Add(earlier_tokens_.begin(), earlier_tokens_.end());

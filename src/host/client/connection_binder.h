@@ -15,6 +15,8 @@ class ConnectionBinder {
 
   // Requires a pool at feature level 3.
   void enable() { is_enabled_ = true; }
+  // Continues the changes of predecessor in a pool that may have been rolled back.
+  void inherit_progress(const ConnectionBinder& predecessor);
   void handle_new_owner();
   // The pool may have asked for a retry because the connection is not bound.
   void repeat_binding() { bound_client_id_ = 0; }
@@ -43,6 +45,7 @@ class ConnectionBinder {
   ClientId bound_client_id_ = 0;
   uint64_t token_ = 0;                   // Of this connection and epoch. 0 until it is needed.
   std::deque<uint64_t> earlier_tokens_;  // Those that the pool may still have as the current one.
+  std::deque<uint64_t> token_history_;   // Also token_, and those that only a rollback can restore.
   uint64_t last_sequence_number_ = 0;    // The highest of the changes that have been sent.
   // The changes after the last successful one, including those that have failed or timed out.
   uint64_t first_unconfirmed_sequence_number_ = 0;

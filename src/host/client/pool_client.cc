@@ -33,7 +33,8 @@ bool is_identity_refused(const Result<proto::SessionGrant>& grant) {
 class SessionClient final : public PoolClient {
  public:
   SessionClient(Runtime& runtime, const PoolLocator& pool, PoolClientOptions options)
-      : clock_(runtime),
+      : runtime_(runtime),
+        pool_(pool),
         options_(std::move(options)),
         incarnation_(runtime.generate_random()),
         dispatcher_(runtime, pool, options_, std::bind_front(&SessionClient::repair_session, this)),
@@ -102,9 +103,14 @@ class SessionClient final : public PoolClient {
   }
 
   Task<Status> execute_command(proto::Command command) override {
+    return execute_timed_command(std::move(command), std::nullopt);
+  }
+
+  Task<Status> execute_timed_command(proto::Command command,
+                                     std::optional<Duration> timeout) override {
     start_session();
     const auto reply = co_await exchange_message(HostOpcode::kCommand, command.SerializeAsString(),
-                                                 Purpose::kUserRequest);
+                                                 Purpose::kUserRequest, timeout);
     if (reply && command.access().has_attach_volume()) {
       attached_volume_ids_.insert(command.access().attach_volume().volume_id());
     }
@@ -152,7 +158,7 @@ class SessionClient final : public PoolClient {
   }
 
   Task<Status> close_session(Duration timeout) override {
-    const TimePoint deadline = clock_.get_time() + timeout;
+    const TimePoint deadline = runtime_.get_time() + timeout;
     bool is_idle = co_await dispatcher_.wait_until_idle(timeout);
     // A named session stays until its successor fences it or it expires, because it is the evidence
     // with which the pool refuses a new session to an earlier incarnation.
@@ -166,13 +172,27 @@ class SessionClient final : public PoolClient {
       dispatcher_.set_session(get_statistics().client_id, /*is_ready=*/false);
       const auto exchange =
           exchange_message(HostOpcode::kCommand, command.SerializeAsString(), Purpose::kSession);
-      is_idle = co_await dispatcher_.wait_until_idle(deadline - clock_.get_time());
+      is_idle = co_await dispatcher_.wait_until_idle(deadline - runtime_.get_time());
     }
     Status status;
     if (!is_idle) status = std::unexpected(dispatcher_.make_timeout_error(timeout));
     dispatcher_.fail_permanently({ErrorCode::kCancelled, "the client has been closed"});
     co_await dispatcher_.wait_for_completions();
     co_return status;
+  }
+
+  std::unique_ptr<PoolClient> create_successor(ClientId last_older_client_id) override {
+    const Status& status = dispatcher_.get_status();
+    if (status || status.error().code == ErrorCode::kFenced ||
+        status.error().code == ErrorCode::kCancelled) {
+      return nullptr;
+    }
+    PoolClientOptions options = options_;
+    options.last_older_client_id = last_older_client_id;
+    auto successor = std::make_unique<SessionClient>(runtime_, pool_, std::move(options));
+    successor->predecessor_ = predecessor_ == nullptr ? this : predecessor_;
+    successor->dispatcher_.inherit_progress(dispatcher_);
+    return successor;
   }
 
   [[nodiscard]] PoolClientStatistics get_statistics() const override {
@@ -194,7 +214,8 @@ class SessionClient final : public PoolClient {
     dispatcher_.submit_operation(std::move(operation));
   }
 
-  Task<Result<Bytes>> exchange_message(HostOpcode opcode, std::string message, Purpose purpose) {
+  Task<Result<Bytes>> exchange_message(HostOpcode opcode, std::string message, Purpose purpose,
+                                       std::optional<Duration> timeout = std::nullopt) {
     if (message.size() > kMaxCommandSize) {
       co_return make_error(ErrorCode::kInvalidArgument, "message has {} bytes; the limit is {}",
                            message.size(), kMaxCommandSize);
@@ -211,11 +232,11 @@ class SessionClient final : public PoolClient {
     if (purpose == Purpose::kSession) {
       dispatcher_.submit_without_timeout(std::move(operation));
     } else {
-      dispatcher_.submit_operation(std::move(operation));
+      dispatcher_.submit_operation(std::move(operation), timeout);
     }
     const Status status = co_await completion;
     // Leaves the dispatcher's call stack, so that the awaiting coroutine may destroy this client.
-    co_await sleep_for(clock_, Duration::zero());
+    co_await sleep_for(runtime_, Duration::zero());
     if (!status) co_return forward_error(status);
     co_return std::move(buffers->second);
   }
@@ -274,7 +295,31 @@ class SessionClient final : public PoolClient {
     co_return parse_reply<proto::SessionGrant>(reply);
   }
 
+  Task<Status> inherit_identity() {
+    // The reply follows the owner's announcement of the pool's UUID.
+    proto::Query query;
+    query.set_first_name("");
+    query.set_max_count(1);
+    const auto reply =
+        co_await exchange_message(HostOpcode::kQuery, query.SerializeAsString(), Purpose::kSession);
+    if (!reply) co_return forward_error(reply);
+    const SessionClient& predecessor = *std::exchange(predecessor_, nullptr);
+    // A new pool gives the same client IDs to other processes.
+    if (predecessor.dispatcher_.get_pool_uuid() != dispatcher_.get_pool_uuid()) co_return Status();
+    incarnation_ = predecessor.incarnation_;
+    first_client_id_ = predecessor.first_client_id_;
+    options_.last_older_client_id =
+        std::max({predecessor.get_statistics().client_id, first_client_id_,
+                  predecessor.options_.last_older_client_id});
+    dispatcher_.inherit_credential(predecessor.dispatcher_);
+    co_return Status();
+  }
+
   Task<Status> open_and_fence() {
+    if (predecessor_ != nullptr) {
+      const Status status = co_await inherit_identity();
+      if (!status) co_return status;
+    }
     const ClientId expired_id = std::max(get_statistics().client_id, options_.last_older_client_id);
     dispatcher_.set_session(0, /*is_ready=*/false);
     if (Status status = dispatcher_.check_credential(); !status) co_return status;
@@ -318,7 +363,9 @@ class SessionClient final : public PoolClient {
     co_return Status();
   }
 
-  Clock& clock_;
+  Runtime& runtime_;
+  PoolLocator pool_;
+  const SessionClient* predecessor_ = nullptr;  // Until inherit_identity() has succeeded.
   PoolClientOptions options_;
   uint64_t incarnation_;
   ClientId first_client_id_ = 0;

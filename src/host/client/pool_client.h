@@ -51,6 +51,7 @@ struct PoolClientStatistics {
   uint64_t resend_count = 0;  // Transmissions of a request ID after its first.
   bool is_relayed = false;    // The owner is reached through its partner.
   bool is_pool_offline = false;
+  bool has_failed = false;  // Permanently.
 };
 
 // The failover client of one pool. It stays connected to both controllers and resends unanswered
@@ -100,6 +101,11 @@ class PoolClient {
 
   // A coroutine that has awaited one of these tasks may destroy the client.
   virtual Task<Status> execute_command(proto::Command command) = 0;
+  // A command that fails with kTimeout is not sent again, but may have been applied.
+  virtual Task<Status> execute_timed_command(proto::Command command,
+                                             std::optional<Duration> /*timeout*/) {
+    return execute_command(std::move(command));
+  }
   // Takes the volume's writer claim, which the first write would otherwise do. is_forced fences the
   // claim's holder. Once this has succeeded, no unanswered write of a dead client that had attached
   // the volume is applied, nor one that a running client has cancelled.
@@ -119,6 +125,13 @@ class PoolClient {
   // Waits for unfinished requests and then frees the session and its writer claims, within timeout
   // in total. Requests that are still unfinished, and later ones, fail with kCancelled.
   virtual Task<Status> close_session(Duration timeout) = 0;
+
+  // Returns null unless this client has failed permanently, other than by a fence or a close. The
+  // result is the same process to the pool, so it is subject to the same fences. It uses
+  // last_older_client_id only if the pool has been replaced. This client must outlive it.
+  virtual std::unique_ptr<PoolClient> create_successor(ClientId /*last_older_client_id*/) {
+    return nullptr;
+  }
 
   [[nodiscard]] virtual PoolClientStatistics get_statistics() const = 0;
 };

@@ -7,6 +7,11 @@
 namespace pairstore {
 namespace {
 
+// Outlasts a usual takeover, and bounds how long an unreachable pool delays the first use of
+// another.
+constexpr Duration kSessionCheckTimeout = std::chrono::seconds(5);
+constexpr Duration kSessionCheckInterval = std::chrono::milliseconds(250);
+
 Task<> send_session_query(PoolClient& client, Condition& reply_condition) {
   proto::MoveQuery query;
   query.set_locate_volume_id(0);  // This kind of query needs a valid session.
@@ -27,6 +32,7 @@ Result<PoolClient*> PoolClientSet::get_destination_client(
     const proto::MoveQueryResult::Redirect& redirect) {
   if (const auto entry = clients_.find(redirect.destination().pool_name());
       entry != clients_.end()) {
+    replace_failed_client(entry->second, redirect.destination_client_id());
     return entry->second.get();
   }
   const Result<PoolLocator> pool = resolve_location(redirect.destination());
@@ -36,18 +42,58 @@ Result<PoolClient*> PoolClientSet::get_destination_client(
   return &get_client(*pool, options);
 }
 
-Task<> PoolClientSet::check_sessions(Duration timeout) {
+Task<Status> PoolClientSet::check_first_use(PoolLocator pool, std::optional<Duration> timeout) {
+  if (options_.instance_name.empty() || has_client(pool)) co_return Status();
+  const TimePoint start_time = runtime_.get_time();
+  std::optional<std::string> silent_name = co_await check_sessions(kSessionCheckTimeout);
+  if (!silent_name || has_client(pool)) co_return Status();
+
+  // The pool refuses this session if it knows any namesake.
+  PoolClientOptions probe_options = options_;
+  probe_options.group = nullptr;
+  probe_options.request_timeout = timeout;
+  probe_options.last_older_client_id = 1;
+  const auto probe = create_pool_client(runtime_, pool, probe_options);
+  const Status status = co_await probe->open_session();
+  if (status) {
+    PoolClientOptions options = options_;
+    options.last_older_client_id = probe->get_statistics().client_id;
+    get_client(pool, options);
+  }
+  if (status || status.error().code != ErrorCode::kFenced) co_return status;
+
+  while (silent_name && runtime_.get_time() - start_time < timeout.value_or(Duration::max())) {
+    co_await sleep_for(runtime_, kSessionCheckInterval);
+    silent_name = co_await check_sessions(kSessionCheckTimeout);
+    if (has_client(pool)) co_return Status();
+  }
+  if (!silent_name) co_return Status();
+  co_return make_error(ErrorCode::kTimeout,
+                       "another process has used instance name '{}' in pool {}, and pool {} does "
+                       "not answer whether it has replaced this one; see 'pairstore status'",
+                       options_.instance_name, pool.get_pool().name, *silent_name);
+}
+
+Task<std::optional<std::string>> PoolClientSet::check_sessions(Duration timeout) {
   Condition condition(runtime_);
-  std::vector<Task<>> checks;
-  checks.reserve(clients_.size());
+  std::map<std::string, Task<>> checks;
+  std::optional<std::string> silent_name;
   for (const auto& [name, client] : clients_) {
     const PoolClientStatistics statistics = client->get_statistics();
-    if (statistics.client_id == 0 || statistics.is_pool_offline) continue;
-    checks.push_back(send_session_query(*client, condition));
+    if (statistics.client_id == 0 || statistics.has_failed) continue;
+    if (statistics.is_pool_offline) {
+      silent_name = name;
+    } else {
+      checks[name] = send_session_query(*client, condition);
+    }
   }
-  const auto is_complete = [&checks] { return std::ranges::none_of(checks, &Task<>::is_running); };
+  const auto is_running = [](const auto& entry) { return entry.second.is_running(); };
+  const auto is_complete = [&] { return std::ranges::none_of(checks, is_running); };
   const auto wait = condition.wait_until(is_complete, timeout);
   co_await wait;
+  const auto silent = std::ranges::find_if(checks, is_running);
+  if (silent != checks.end()) silent_name = silent->first;
+  co_return silent_name;
 }
 
 Task<Status> PoolClientSet::close_sessions(Duration timeout) {
@@ -65,7 +111,15 @@ Task<Status> PoolClientSet::close_sessions(Duration timeout) {
 PoolClient& PoolClientSet::get_client(const PoolLocator& pool, const PoolClientOptions& options) {
   auto& client = clients_[pool.get_pool().name];
   if (!client) client = create_pool_client(runtime_, pool, options);
+  replace_failed_client(client, options.last_older_client_id);
   return *client;
+}
+
+void PoolClientSet::replace_failed_client(std::unique_ptr<PoolClient>& client,
+                                          ClientId last_older_client_id) {
+  if (auto successor = client->create_successor(last_older_client_id)) {
+    failed_clients_.push_back(std::exchange(client, std::move(successor)));
+  }
 }
 
 Result<PoolLocator> PoolClientSet::resolve_location(const proto::PoolLocation& location) {

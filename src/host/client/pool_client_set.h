@@ -8,7 +8,7 @@
 namespace pairstore {
 
 // One host's clients, at most one per pool, because two with one instance name fence each other.
-// Each is created by its first use.
+// Each is created by its first use, and replaced by the first use after a data loss.
 class PoolClientSet {
  public:
   PoolClientSet(Runtime& runtime, const ClusterConfig& cluster, PoolClientOptions options);
@@ -20,20 +20,27 @@ class PoolClientSet {
   // The destination need not be in the cluster file.
   Result<PoolClient*> get_destination_client(const proto::MoveQueryResult::Redirect& redirect);
 
-  // Lets each pool report within timeout that a successor has fenced this process, after which
-  // every client fails with kFenced.
-  Task<> check_sessions(Duration timeout);
+  // Call before the first use of pool, because a first session fences every namesake there, also
+  // this process's successor. Fails if pool has had a namesake, and another pool cannot confirm
+  // within timeout that this process has not been fenced.
+  Task<Status> check_first_use(PoolLocator pool, std::optional<Duration> timeout);
   // Calls PoolClient::close_session() on every client.
   Task<Status> close_sessions(Duration timeout);
 
  private:
   PoolClient& get_client(const PoolLocator& pool, const PoolClientOptions& options);
+  // Lets each pool report within timeout that a successor has fenced this process, after which
+  // every client fails with kFenced. Returns the name of a pool that has not answered, if any.
+  Task<std::optional<std::string>> check_sessions(Duration timeout);
+  void replace_failed_client(std::unique_ptr<PoolClient>& client, ClientId last_older_client_id);
   Result<PoolLocator> resolve_location(const proto::PoolLocation& location);
 
   Runtime& runtime_;
   const ClusterConfig& cluster_;
   PoolClientOptions options_;
   std::deque<ClusterConfig> unlisted_pools_;  // One for each destination that cluster_ lacks.
+  // The volumes that were opened through these keep failing.
+  std::vector<std::unique_ptr<PoolClient>> failed_clients_;
   std::map<std::string, std::unique_ptr<PoolClient>> clients_;  // By pool name.
 };
 

@@ -18,6 +18,11 @@ constexpr Duration kProgressCheckInterval = std::chrono::seconds(1);
 // Positive, so that a caller that resubmits after each failure cannot monopolize the event loop.
 constexpr Duration kCompletionDelay = std::chrono::microseconds(1);
 
+// A deferral is not journaled, so another transmission of a change could still be applied.
+bool is_deferrable(const RequestWindow::Request& request) {
+  return request.send_count == 1 || request.header.opcode == HostOpcode::kRead;
+}
+
 }  // namespace
 
 RequestDispatcher::RequestDispatcher(Runtime& runtime, const PoolLocator& pool,
@@ -50,10 +55,21 @@ RequestDispatcher::~RequestDispatcher() {
   if (group_) std::erase(group_->members, this);
 }
 
-void RequestDispatcher::submit_operation(Operation operation) {
-  if (request_timeout_) {
-    operation.deadline = clock_.get_time() + *request_timeout_;
-    if (!deadline_timer_->is_pending()) deadline_timer_->start(*request_timeout_);
+void RequestDispatcher::inherit_progress(const RequestDispatcher& predecessor) {
+  window_.set_next_sequence_number(predecessor.window_.get_next_sequence_number());
+  binder_.inherit_progress(predecessor.binder_);
+}
+
+void RequestDispatcher::submit_operation(Operation operation, std::optional<Duration> timeout) {
+  if (timeout || request_timeout_) {
+    last_timeout_ =
+        std::min(timeout.value_or(Duration::max()), request_timeout_.value_or(Duration::max()));
+    operation.deadline = clock_.get_time() + last_timeout_;
+    if (timeout) {
+      deadline_timer_->start(kDeadlineGranularity);  // It then finds the earliest deadline.
+    } else if (!deadline_timer_->is_pending()) {
+      deadline_timer_->start(last_timeout_);
+    }
   }
   submit_without_timeout(std::move(operation));
 }
@@ -83,7 +99,7 @@ void RequestDispatcher::cancel_operations(absl::FunctionRef<bool(const Operation
 void RequestDispatcher::set_session(ClientId client_id, bool is_ready) {
   client_id_ = client_id;
   is_session_ready_ = is_ready;
-  ready_sequence_number_ = window_.get_first_unanswered() + window_.get_requests().size();
+  ready_sequence_number_ = window_.get_next_sequence_number();
   channel_.set_keepalive_client_id(client_id);
   send_new_requests();
 }
@@ -132,7 +148,8 @@ PoolClientStatistics RequestDispatcher::get_statistics() const {
           .epoch = channel_.get_epoch(),
           .resend_count = resend_count_,
           .is_relayed = channel_.is_relayed(),
-          .is_pool_offline = channel_.is_pool_offline()};
+          .is_pool_offline = channel_.is_pool_offline(),
+          .has_failed = !status_};
 }
 
 void RequestDispatcher::send_new_requests() {
@@ -145,6 +162,10 @@ void RequestDispatcher::send_new_requests() {
 void RequestDispatcher::resend_requests(bool is_retry_only) {
   if (!channel_.has_owner()) return;
   is_retry_only ? binder_.repeat_binding() : binder_.handle_new_owner();
+  if (!is_retry_only) {
+    owner_change_time_ = clock_.get_time();
+    pool_uuid_ = channel_.get_owner_announcement().pool_uuid();
+  }
   for (Request& request : window_.get_requests()) {
     if (request.is_finished || (is_retry_only && !request.needs_retry)) continue;
     record_probe("client.resend");
@@ -158,7 +179,8 @@ void RequestDispatcher::send_request(Request& request) {
   binder_.prepare_request(request);
   HostRequest header = request.header;
   header.first_unanswered = window_.get_first_unanswered();
-  if (++request.send_count == 1 && accepts_deferral_) header.flags |= kAcceptsDeferralFlag;
+  ++request.send_count;
+  if (accepts_deferral_ && is_deferrable(request)) header.flags |= kAcceptsDeferralFlag;
   request.needs_retry = false;
   channel_.send_request(header, request.get_payload());
   clock_.request_polling();
@@ -227,7 +249,7 @@ void RequestDispatcher::handle_error(Request& request, Error error) {
 
 void RequestDispatcher::handle_deferral(Request& request, const Error& error) {
   // This answers the first transmission. A later one cannot be deferred, and gets its own reply.
-  if (request.send_count > 1) return;
+  if (!is_deferrable(request)) return;
   record_probe("client.deferred");
   uint64_t microseconds = kMaxDeferral.count();
   const std::string& text = error.message;
@@ -274,7 +296,7 @@ void RequestDispatcher::handle_write_suspension(Request& request) {
 void RequestDispatcher::expire_operations() {
   const TimePoint now = clock_.get_time();
   const bool has_abandoned_write =
-      window_.abandon_operations(now, make_timeout_error(*request_timeout_));
+      window_.abandon_operations(now, make_timeout_error(last_timeout_));
   if (has_abandoned_write && group_) submit_barrier();
   if (const TimePoint deadline = window_.find_earliest_deadline(); deadline != TimePoint::max()) {
     deadline_timer_->start(std::max(deadline - now, kDeadlineGranularity));
@@ -285,6 +307,7 @@ void RequestDispatcher::expire_operations() {
 
 // A later write in this pool makes it refuse an abandoned one, but a write in another pool does
 // not. Those wait until this pool has journaled a command that follows the abandoned write.
+// That command ends a suspension, so only a process that has received its reply may write again.
 void RequestDispatcher::submit_barrier() {
   proto::Command command;
   command.mutable_access()->mutable_resume_writes();
@@ -301,6 +324,7 @@ void RequestDispatcher::submit_barrier() {
   ++unanswered_barrier_count_;
   submit_without_timeout({.opcode = HostOpcode::kCommand,
                           .payload = view_as_bytes(*message),
+                          .is_barrier = true,
                           .on_complete = on_reply});
 }
 
@@ -315,7 +339,24 @@ void RequestDispatcher::run_completions() {
   if (window_.is_idle()) idle_condition_.notify_all();
 }
 
+// Resent writes wait in the controller for their volume's limit, and hold the window. After a
+// resumption the pool journals a refusal for each, and their repetitions can be deferred.
+void RequestDispatcher::renumber_blocking_resends() {
+  if (!accepts_deferral_ || !is_session_ready_ || !channel_.has_owner() ||
+      window_.get_requests().empty() ||
+      clock_.get_time() - owner_change_time_ < kProgressCheckInterval) {
+    return;
+  }
+  const Request& oldest = window_.get_requests().front();
+  if (oldest.send_count > 1 && is_block_mutation(oldest.header.opcode) &&
+      oldest.header.sequence_number >= ready_sequence_number_ &&
+      window_.has_other_queued_volume(oldest.header.volume_id)) {
+    on_session_refused_(ErrorCode::kWritesSuspended);
+  }
+}
+
 void RequestDispatcher::check_progress() {
+  renumber_blocking_resends();
   if (!logger_ || !status_) return;
   if (!window_.is_idle()) stall_detector_.add_tick(kProgressCheckInterval);
   if (stall_detector_.has_exceeded(kProgressCheckInterval) && !window_.is_idle()) {

@@ -28,7 +28,13 @@ class RequestDispatcher {
   RequestDispatcher& operator=(const RequestDispatcher&) = delete;
   ~RequestDispatcher();
 
-  void submit_operation(Operation operation);
+  // Continues the request IDs and the bindings of predecessor. Requires that none has been sent.
+  void inherit_progress(const RequestDispatcher& predecessor);
+  void inherit_credential(const RequestDispatcher& predecessor) {
+    session_credential_id_ = predecessor.session_credential_id_;
+  }
+  // The operation fails after the shorter of timeout and PoolClientOptions::request_timeout.
+  void submit_operation(Operation operation, std::optional<Duration> timeout = std::nullopt);
   void submit_without_timeout(Operation operation);
   // Calls on_complete with error from the event loop.
   void refuse_operation(Operation operation, Error error);
@@ -46,6 +52,7 @@ class RequestDispatcher {
   Task<> wait_for_completions();
 
   [[nodiscard]] const Status& get_status() const { return status_; }
+  [[nodiscard]] const std::string& get_pool_uuid() const { return pool_uuid_; }
   [[nodiscard]] bool is_session_ready() const { return is_session_ready_; }
   // Fails with kFenced if the credential has changed since a session last worked.
   [[nodiscard]] Status check_credential() const;
@@ -70,10 +77,13 @@ class RequestDispatcher {
   [[nodiscard]] bool must_hold_writes() const;
   void run_completions();
   void check_progress();
+  void renumber_blocking_resends();
 
   Clock& clock_;
   std::string pool_name_;
   std::optional<Duration> request_timeout_;
+  Duration last_timeout_{};  // For the message of kTimeout.
+  std::string pool_uuid_;    // Empty until the pool has had an owner.
   bool accepts_deferral_;
   std::optional<Logger> logger_;
   Callback<ErrorCode> on_session_refused_;
@@ -89,6 +99,7 @@ class RequestDispatcher {
   // Earlier requests were sent before the session last became ready.
   uint64_t ready_sequence_number_ = 0;
   uint64_t resend_count_ = 0;
+  TimePoint owner_change_time_;
   InactivityTimer stall_detector_;
   std::string logged_stall_reason_;  // Empty unless a stall has been logged and has not ended.
   Condition idle_condition_;

@@ -58,7 +58,8 @@ void RequestWindow::add_failed_operation(Operation operation, Error error) {
 }
 
 RequestWindow::Request* RequestWindow::issue_request(ClientId client_id, bool is_session_ready) {
-  if (requests_.size() >= kSequenceWindowSize || first_unanswered_ <= abandoned_sequence_number_) {
+  if (requests_.size() >= kSequenceWindowSize ||
+      first_unanswered_ <= std::max(abandoned_sequence_number_, barrier_sequence_number_)) {
     return nullptr;
   }
   if (is_session_ready && !reissues_.empty()) {
@@ -222,6 +223,13 @@ void RequestWindow::run_completions() {
   }
 }
 
+bool RequestWindow::has_other_queued_volume(VolumeId volume_id) const {
+  return std::ranges::any_of(active_, [volume_id](const OperationState& operation) {
+    return operation.is_queued && is_block_transfer(operation.opcode) &&
+           operation.volume_id != volume_id;
+  });
+}
+
 TimePoint RequestWindow::find_earliest_deadline() const {
   const auto earliest = std::ranges::min_element(active_, {}, &OperationState::deadline);
   return earliest == active_.end() ? TimePoint::max() : earliest->deadline;
@@ -256,7 +264,8 @@ RequestWindow::Request RequestWindow::split_next_request(Queue& queue) {
 RequestWindow::Request& RequestWindow::append_request(Request request, ClientId client_id) {
   HostRequest& header = request.header;
   header.client_id = client_id;
-  header.sequence_number = first_unanswered_ + requests_.size();
+  header.sequence_number = get_next_sequence_number();
+  if (request.operation->is_barrier) barrier_sequence_number_ = header.sequence_number;
   request.operation->queue->unanswered_bytes += get_transfer_size(header.opcode, header.length);
   return requests_.emplace_back(request);
 }

@@ -22,6 +22,7 @@ struct Operation {
   MutableByteSpan destination;  // For kRead.
   Bytes* reply = nullptr;       // For a control message and for kMapAllocation.
   bool needs_session = true;    // Waits until the session is open and has fenced earlier ones.
+  bool is_barrier = false;      // No later request is issued before its reply.
   TimePoint deadline = TimePoint::max();
   const void* requester_id = nullptr;  // See RequesterId.
   Callback<Status> on_complete;
@@ -60,6 +61,8 @@ class RequestWindow {
     bool needs_retry = false;
   };
 
+  // Requires that no request has been issued.
+  void set_next_sequence_number(uint64_t sequence_number) { first_unanswered_ = sequence_number; }
   // If is_held, the operation is not issued before release_held_operations().
   void add_operation(Operation operation, bool is_held = false);
   void release_held_operations();
@@ -89,6 +92,11 @@ class RequestWindow {
   // In sequence order. Includes finished requests that follow an unfinished one.
   std::deque<Request>& get_requests() { return requests_; }
   [[nodiscard]] uint64_t get_first_unanswered() const { return first_unanswered_; }
+  [[nodiscard]] uint64_t get_next_sequence_number() const {
+    return first_unanswered_ + requests_.size();
+  }
+  // True if a read, write or zero of a volume other than volume_id waits for room.
+  [[nodiscard]] bool has_other_queued_volume(VolumeId volume_id) const;
   [[nodiscard]] bool is_idle() const { return active_.empty(); }
   [[nodiscard]] TimePoint find_earliest_deadline() const;
 
@@ -138,6 +146,7 @@ class RequestWindow {
   // Of the last abandoned request that mutates. Nothing is issued until first_unanswered_ has
   // passed it, so the pool refuses it once it has applied any later write.
   uint64_t abandoned_sequence_number_ = 0;
+  uint64_t barrier_sequence_number_ = 0;  // See Operation::is_barrier.
 };
 
 }  // namespace pairstore

@@ -15,7 +15,8 @@ class VolumeClient final : public PoolClient {
  public:
   VolumeClient(Clock& clock, std::shared_ptr<PoolClientSet> pools, const PoolLocator& pool,
                VolumeId volume_id, ExpectedVolume expected)
-      : pools_(std::move(pools)),
+      : clock_(clock),
+        pools_(std::move(pools)),
         original_id_(volume_id),
         expected_(std::move(expected)),
         location_{&pools_->get_client(pool), volume_id},
@@ -108,10 +109,14 @@ class VolumeClient final : public PoolClient {
   }
 
   Task<Status> execute_command(proto::Command command) override {
+    return execute_timed_command(std::move(command), std::nullopt);
+  }
+  Task<Status> execute_timed_command(proto::Command command,
+                                     std::optional<Duration> timeout) override {
     if (command.access().has_attach_volume()) {
-      return attach_at_location(std::move(command));
+      return attach_at_location(std::move(command), timeout);
     }
-    return location_.client->execute_command(std::move(command));
+    return location_.client->execute_timed_command(std::move(command), timeout);
   }
   Task<Result<proto::MoveQueryResult>> query_move(proto::MoveQuery query) override {
     return location_.client->query_move(std::move(query));
@@ -245,20 +250,31 @@ class VolumeClient final : public PoolClient {
     refusal_condition_.notify_all();
   }
 
-  Task<Status> attach_at_location(proto::Command command) {
+  Task<Status> attach_at_location(proto::Command command, std::optional<Duration> timeout) {
     while (true) {
       const Location location = location_;
       command.mutable_access()->mutable_attach_volume()->set_volume_id(location.volume_id);
-      Status status = co_await location.client->execute_command(command);
+      Status status = co_await location.client->execute_timed_command(command, timeout);
       if (status) is_attached_ = true;
       if (status && location != location_) {
         command.mutable_access()->mutable_attach_volume()->clear_is_forced();
         continue;
       }
       if (!has_moved(status)) co_return status;
-      status = co_await update_location();
+      status = co_await update_location_within(timeout);
       if (!status) co_return status;
     }
+  }
+
+  Task<Status> update_location_within(std::optional<Duration> timeout) {
+    Condition condition(clock_);
+    Task<Status> update = notify_on_completion(update_location(), condition);
+    if (update.is_running()) co_await condition.wait(timeout);
+    if (!update.is_running()) co_return update.take_result();
+    co_return make_error(ErrorCode::kTimeout,
+                         "'{}' has moved, and one of its pools does not answer; see 'pairstore "
+                         "status'",
+                         expected_.name);
   }
 
   Task<> track_location() {
@@ -293,14 +309,19 @@ class VolumeClient final : public PoolClient {
     const auto result = co_await locate_volume(source);
     if (!result) co_return forward_error(result);
     if (!result->has_redirect()) co_return Status();
-    const Result<PoolClient*> client = pools_->get_destination_client(result->redirect());
+    Result<PoolClient*> client = pools_->get_destination_client(result->redirect());
     if (!client) co_return forward_error(client);
 
     // The mover does the same, unless it has failed since the commit.
     proto::Command activation;
     activation.mutable_move()->set_move_id(result->redirect().move_id());
     activation.mutable_move()->mutable_activate_import();
-    const Status status = co_await (*client)->execute_command(activation);
+    Status status = co_await (*client)->execute_command(activation);
+    // The client has only now noticed a loss. check_identity() tells whether it affects the volume.
+    if (!status && status.error().code == ErrorCode::kDataLoss) {
+      client = pools_->get_destination_client(result->redirect());
+      if (client) status = co_await (*client)->execute_command(activation);
+    }
     if (!status || location_ != source) co_return status;
 
     // The destination may have fenced this host before this client had a session there. A fence
@@ -382,6 +403,7 @@ class VolumeClient final : public PoolClient {
     co_return result->redirect().move_id() != move_id;
   }
 
+  Clock& clock_;
   std::shared_ptr<PoolClientSet> pools_;
   VolumeId original_id_;
   ExpectedVolume expected_;

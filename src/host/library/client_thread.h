@@ -17,8 +17,11 @@ class ClientThread {
                ClusterClientOptions options);
   ~ClientThread();
 
-  // Fails in a forked child, which has no copy of the thread. Thread-safe.
+  // Fails in a forked child, which has no copy of the thread, and after stop_at_exit().
+  // Thread-safe.
   [[nodiscard]] Status check_process() const;
+  // Ends the event loop without closing the sessions, and waits for that. Thread-safe.
+  void stop_at_exit();
   // Thread-safe.
   void post(Callback<> callback) { runtime_->post(std::move(callback)); }
 
@@ -48,6 +51,8 @@ class ClientThread {
   }
 
   uint64_t creation_fork_count_;
+  std::atomic<bool> is_exiting_ = false;
+  std::promise<void> loop_end_;
   std::unique_ptr<UringRuntime> runtime_;
   ClusterConfig cluster_;
   ClusterClient client_;

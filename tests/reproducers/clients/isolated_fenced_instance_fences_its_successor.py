@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """With an instance_name, a new process fences an old one that still runs.
 
 The old process has written `data`, and is then cut off from that volume's pair. The new one, with

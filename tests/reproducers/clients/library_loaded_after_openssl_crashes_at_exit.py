@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """The library does not crash its program.
 
 A program initializes OpenSSL, and then loads a plug-in that links libpairstore. The plug-in writes

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A volume limit delays only that volume, and a takeover stalls requests for at most 15 s.
 
 One library Cluster has `records`, without a limit, and `archive`, with a limit of 20 IOPS. The

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A gateway follows a move without an error.
 
 An operator drains pair0 while a gateway writes its volume, rebuilds the empty pair from empty

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`open_timeout` bounds how long open_volume() waits for a pool that does not answer.
 
 Two shelves are down, so `status` reports the pool as offline. A program calls open_volume() with an

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """After `--accept-data-loss`, attached hosts get errors until they attach again.
 
 A library program calls open_volume() again, as its error message says. That fails for ever.

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """Gateways follow a move, and a host sees no error.
 
 A host writes a volume throughout. The operator drains and removes pair0, gives it empty disks,

@@ -394,6 +394,42 @@ TEST_F(PoolClientTest, WritesThatTheResumptionHandlerCancelsAreNotReissued) {
   EXPECT_THAT(get_results(), ElementsAre(kCancelled, kOk));
 }
 
+TEST_F(PoolClientTest, SuccessorKeepsItsIdentityOnlyInTheSamePool) {
+  Epoch epoch = 1;
+  const auto announce_pool = [&](const std::string& uuid) {
+    auto announcement = ScriptedController::make_ownership(++epoch);
+    announcement.set_data_generation(epoch);
+    announcement.set_pool_uuid(uuid);
+    controllers_[0]->set_announcement(announcement);
+    deliver_messages();
+  };
+  const auto open_successor = [this](PoolClient& successor) {
+    auto task = successor.open_session();
+    take_request().send_reply();  // Of the query.
+    const Request request = take_request();
+    request.grant_session(kClientId);
+    EXPECT_TRUE(run_task(std::move(task)));
+    return request.parse_payload<proto::OpenSession>().first_client_id();
+  };
+  announce_pool("first");
+  open_session();
+  EXPECT_EQ(client_->create_successor(0), nullptr);
+  announce_pool("first");
+  const auto after_rollback = client_->create_successor(0);
+  EXPECT_EQ(open_successor(*after_rollback), kClientId);
+  announce_pool("second");
+  EXPECT_EQ(open_successor(*after_rollback->create_successor(0)), 0);
+  start_write();
+  EXPECT_THAT(get_results(), ElementsAre(kDataLoss));
+}
+
+TEST_F(PoolClientTest, TimedOutCommandIsNotResent) {
+  open_session();
+  EXPECT_EQ(run_task(client_->execute_timed_command({}, 1s)).error().code, kTimeout);
+  announce_owner(1, 2);
+  EXPECT_THAT(get_requests(1), IsEmpty());
+}
+
 class PoolClientGroupTest : public PoolClientTest {
  protected:
   PoolClientGroupTest() {
