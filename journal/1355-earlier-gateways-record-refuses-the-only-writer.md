@@ -8,4 +8,6 @@ Not fixed: ignoring the upper half of `writer_change_count` for such a record wo
 
 Avoid it by upgrading the gateways of shared volumes before the pair. Otherwise restart the refused process.
 
-Script: `tests/reproducers/clients/gateway_upgrade_refuses_only_writer.py`.
+A gateway's own restart also counts as a join if it attached before level 4. That refuses the client of a current gateway too, and no fix has been tried.
+
+Scripts: `gateway_upgrade_refuses_only_writer.py` and `upgrade_fails_writers_of_shared_volume.py` in `tests/reproducers/clients`.

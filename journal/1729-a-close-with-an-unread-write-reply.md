@@ -1,13 +1,13 @@
-# A close with an unread write reply counts as idle
+# A close with an unread write reply counted as idle
 
 A model that had not written the code found it. A client of a shared volume closed without reading a write's reply, reconnected
-and resent the write over another host's. It is still open, as in b565d36.
+and resent the write over another host's.
 
-**Cause.** `was_idle` in `reconnect_guard.cc` ignores `may_repeat_write`.
+**Cause.** Only unanswered requests made a close an interruption.
 
-**Fix.** None yet. Replies are confirmed only once a second, so using that flag alone would also refuse clients that had read
-their last reply.
+**Fix.** A close is idle only if every write is confirmed. At the close, the socket tells whether its peer has read everything: `SIOCOUTQ` is 0,
+and Linux has not reported `ECONNRESET`.
 
-**Test.** `tests/reproducers/clients/unread_reply_at_close_admits_resent_write.py`, which is expected to fail.
+**Test.** `tests/reproducers/clients/unread_reply_at_close_admits_resent_write.py`.
 
-**Cost.** None.
+**Cost.** A process that closes with any unread reply within a second of a write gets `EPERM` on a shared volume.

@@ -89,6 +89,9 @@ class Stream {
   // True as soon as the peer of a plaintext Unix socket has closed it, although its input and the
   // call of handle_close() may still be pending. Other streams may always return false.
   [[nodiscard]] virtual bool is_closed_by_peer() const { return false; }
+  // True if it is certain that the peer of a plaintext Unix socket has read all that was sent. Also
+  // valid in handle_close(). Other streams may always return false.
+  [[nodiscard]] virtual bool has_peer_read_all_output() { return false; }
   // The IP address of the other end, or an empty string if it is unknown.
   [[nodiscard]] virtual std::string get_peer_host() const { return {}; }
   // The ID of the pre-shared key that the client has proved, if any. Final once data has arrived.

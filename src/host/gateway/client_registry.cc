@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "host/gateway/client_file_index.h"
 #include "host/gateway/export_connection.h"
 #include "host/gateway/process_info.h"
 #include "runtime/linux/errno_error.h"
@@ -37,6 +38,19 @@ std::string format_client_record(const ClientRecord& client, size_t connection_c
                      std::to_underlying(client.usage), client.is_drained);
 }
 
+// The files of earlier releases are not indexed, and are found only in the directory of own_path.
+std::vector<std::filesystem::path> list_client_files(const std::filesystem::path& own_path) {
+  std::vector<std::filesystem::path> paths = list_indexed_client_files();
+  std::error_code error;
+  const std::filesystem::path directory = std::filesystem::absolute(own_path, error).parent_path();
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() == own_path.extension()) paths.push_back(*entry);
+  }
+  std::erase_if(paths, [&](const auto& path) { return !is_regular_file(path, error); });
+  return paths;
+}
+
 }  // namespace
 
 void ClientRegistry::load_records() {
@@ -56,7 +70,7 @@ void ClientRegistry::load_records() {
       client.usage = static_cast<ClientUsage>(usage);
     }
     if (client.boot_id != boot_id_ || !may_be_running(client)) continue;
-    earlier_counts_[client] = connection_count;
+    earlier_counts_[client] += connection_count;
     if (header == kFirstClientFileHeader) {
       // The process may have used either export name.
       ClientRecord default_client = client;
@@ -76,13 +90,7 @@ std::vector<ClientRecord> ClientRegistry::list_earlier_records(const ClientRecor
 
 std::vector<ClientRecord> ClientRegistry::list_neighbour_records(const ClientRecord& client) const {
   std::vector<ClientRecord> records;
-  std::error_code error;
-  const std::filesystem::path own_path = std::filesystem::absolute(path_, error);
-  for (std::filesystem::directory_iterator entry(own_path.parent_path(), error), end;
-       !error && entry != end; entry.increment(error)) {
-    const std::filesystem::path& path = entry->path();
-    std::error_code type_error;
-    if (path.extension() != own_path.extension() || !entry->is_regular_file(type_error)) continue;
+  for (const std::filesystem::path& path : list_client_files(path_)) {
     const std::string socket_path = path.parent_path() / path.stem();
     ClientRegistry neighbour(socket_path, boot_id_);
     neighbour.load_records();
@@ -151,7 +159,9 @@ Status ClientRegistry::close_idle_connection(uint64_t connection_id) {
 Status ClientRegistry::record_closed_reader(uint64_t connection_id, bool was_volume_shared) {
   bool has_changed = false;
   for (auto& [id, client] : connections_) {
-    if (id != connection_id || (!was_volume_shared && !client.writers.has_other_writer)) continue;
+    if (id != connection_id) continue;
+    client.has_closed_drained = true;
+    if (!was_volume_shared && !client.writers.has_other_writer) continue;
     has_changed |= std::exchange(client.usage, ClientUsage::kReading) != ClientUsage::kReading;
   }
   return has_changed ? save_records() : Status();
@@ -185,6 +195,10 @@ Status ClientRegistry::save_records() const {
   std::string records;
   for (const auto& [client, count] : connection_counts)
     records += format_client_record(client, count);
+  set_client_file_indexed(path_, std::ranges::any_of(connection_counts, [](const auto& entry) {
+                            return entry.first.is_default_export &&
+                                   entry.first.usage != ClientUsage::kClosed;
+                          }));
   if (records.empty()) {
     if (std::remove(path_.c_str()) == 0 || errno == ENOENT) return {};
     return make_errno_error("remove", path_);

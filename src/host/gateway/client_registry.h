@@ -32,6 +32,9 @@ struct ClientRecord {
   ClientUsage usage = ClientUsage::kWriting;
   // The gateway has stopped after the process had read the replies to all submitted writes.
   bool is_drained = false;
+  // The process has closed its connection to this running gateway after it had read those replies.
+  // Not stored in the file.
+  bool has_closed_drained = false;
 
   auto operator<=>(const ClientRecord&) const = default;
 };
@@ -47,7 +50,7 @@ class ClientRegistry {
   void load_records();
   // Returns the interrupted connections that have the process and the export name of client.
   [[nodiscard]] std::vector<ClientRecord> list_earlier_records(const ClientRecord& client) const;
-  // The same, for the other sockets of this directory on which no gateway listens.
+  // The same, for the other sockets of this machine on which no gateway listens.
   [[nodiscard]] std::vector<ClientRecord> list_neighbour_records(const ClientRecord& client) const;
   [[nodiscard]] bool has_writing_connection(const std::string& volume_name) const;
   [[nodiscard]] const std::string& get_path() const { return path_; }

@@ -30,27 +30,38 @@ Result<GatewayIdentity> make_gateway_identity(const std::string& socket_path) {
       .origin = make_gateway_origin(machine.get_origin(), path.string())};
 }
 
+PoolClientOptions make_fencing_options(const GatewayIdentity& identity,
+                                       std::string_view volume_name) {
+  return {
+      .instance_name = fmt::format("{}:{}", identity.instance_name, volume_name),
+      .identity = identity.writer,
+      .released_instance_name = fmt::format("{}:{}", identity.released_instance_name, volume_name),
+      .origin = identity.origin};
+}
+
 std::string make_device_socket_path(std::string_view device_name) {
   return fmt::format("/run/pairstore-{}.sock", device_name);
 }
 
-bool is_abandoned_gateway(const GatewayIdentity& identity, const WriterIdentity& writer) {
+GatewayPresence probe_gateway(const GatewayIdentity& identity, const WriterIdentity& writer) {
   WriterIdentity own = identity.writer;
   own.host_name = writer.host_name;  // The pool compares the credentials.
   std::string socket_path;
   if (!writer.is_gateway() || writer.socket_path == own.socket_path ||
       compare_writers(writer, "", own, "") != WriterMatch::kSameBoot ||
       !absl::CUnescape(writer.socket_path, &socket_path)) {
-    return false;
+    return GatewayPresence::kPresent;
   }
   const std::string file_name = std::filesystem::path(socket_path).stem();
   const std::string device_name = file_name.substr(file_name.find('-') + 1);
   std::error_code error;
   if (socket_path == make_device_socket_path(device_name) &&
       std::filesystem::exists(fmt::format("/sys/block/{}/pid", device_name), error)) {
-    return false;
+    return GatewayPresence::kPresent;
   }
-  return is_socket_unused(socket_path);
+  if (!is_socket_unused(socket_path)) return GatewayPresence::kPresent;
+  return std::filesystem::exists(socket_path, error) ? GatewayPresence::kExited
+                                                     : GatewayPresence::kUnknown;
 }
 
 }  // namespace pairstore

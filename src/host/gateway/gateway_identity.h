@@ -3,11 +3,13 @@
 #include <string>
 
 #include "base/error.h"
+#include "host/client/pool_client.h"
 #include "protocol/writer_identity.h"
 
 namespace pairstore {
 
-// Two gateways cannot listen on one path in one boot, so an equal identity implies a restart.
+// Two gateways of one mount namespace cannot listen on one path, so a writer with an equal identity
+// counts as a restart.
 struct GatewayIdentity {
   WriterIdentity writer;
   // See PoolClientOptions. The instance names are prefixes, which a volume's name completes.
@@ -18,11 +20,19 @@ struct GatewayIdentity {
 
 Result<GatewayIdentity> make_gateway_identity(const std::string& socket_path);
 
+// Returns the options of a session that fences those of earlier gateways with this identity.
+PoolClientOptions make_fencing_options(const GatewayIdentity& identity,
+                                       std::string_view volume_name);
+
 // Returns the socket of the gateway that serves a device, given a name such as nbd0.
 std::string make_device_socket_path(std::string_view device_name);
 
-// True if writer is another gateway of this boot that has exited and has left no
-// device attached. The reconnect guard protects the volume from the clients of its socket.
-bool is_abandoned_gateway(const GatewayIdentity& identity, const WriterIdentity& writer);
+enum class GatewayPresence : uint8_t {
+  kPresent,  // It listens, has left a device attached, or is not another gateway of this boot.
+  kExited,   // The reconnect guard protects the volume from the clients of its socket.
+  kUnknown,  // Its socket has been removed, or is in another mount namespace.
+};
+
+GatewayPresence probe_gateway(const GatewayIdentity& identity, const WriterIdentity& writer);
 
 }  // namespace pairstore

@@ -1,5 +1,6 @@
 #include "host/gateway/process_info.h"
 
+#include <absl/functional/function_ref.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -49,6 +50,27 @@ uint64_t read_process_field(pid_t process_id, size_t field_index) {
   return value;
 }
 
+struct SocketEntry {
+  std::string link;  // The target of its links in /proc/PID/fd.
+  bool is_listening = false;
+  bool has_address = false;
+};
+
+// Calls visit for each socket in the network namespace of process_id.
+void visit_sockets(pid_t process_id, absl::FunctionRef<void(const SocketEntry&)> visit) {
+  for (const SocketTable& table : kSocketTables) {
+    std::ifstream file(fmt::format("/proc/{}/net/{}", process_id, table.name));
+    for (std::string line; std::getline(file, line);) {
+      const std::vector<std::string> fields = absl::StrSplit(line, ' ', absl::SkipEmpty());
+      if (fields.size() <= table.inode_field_index) continue;
+      // The line of an unnamed Unix socket ends with its inode.
+      visit({.link = fmt::format("socket:[{}]", fields[table.inode_field_index]),
+             .is_listening = fields[kSocketStateFieldIndex] == table.listening_value,
+             .has_address = fields.size() > table.inode_field_index + 1});
+    }
+  }
+}
+
 // Also true if /proc hides the file descriptors, or kSocketTables lacks the type of a socket.
 bool may_have_listening_socket(pid_t process_id) {
   std::set<std::string> socket_links;
@@ -62,17 +84,24 @@ bool may_have_listening_socket(pid_t process_id) {
     if (link.starts_with("socket:")) socket_links.insert(std::move(link));
   }
   if (error) return true;
-  for (const SocketTable& table : kSocketTables) {
-    std::ifstream file(fmt::format("/proc/{}/net/{}", process_id, table.name));
-    for (std::string line; !socket_links.empty() && std::getline(file, line);) {
-      const std::vector<std::string> fields = absl::StrSplit(line, ' ', absl::SkipEmpty());
-      if (fields.size() > table.inode_field_index &&
-          fields[kSocketStateFieldIndex] != table.listening_value) {
-        socket_links.erase(fmt::format("socket:[{}]", fields[table.inode_field_index]));
-      }
-    }
-  }
+  if (socket_links.empty()) return false;
+  visit_sockets(process_id, [&socket_links](const SocketEntry& socket) {
+    if (!socket.is_listening) socket_links.erase(socket.link);
+  });
   return !socket_links.empty();
+}
+
+// A socket pair, which some runtimes use instead of a pipe, has no address.
+bool has_connection_as_input(pid_t process_id) {
+  std::error_code error;
+  const std::string link =
+      std::filesystem::read_symlink(fmt::format("/proc/{}/fd/0", process_id), error);
+  if (!link.starts_with("socket:")) return false;
+  bool has_address = false;
+  visit_sockets(process_id, [&](const SocketEntry& socket) {
+    if (socket.link == link) has_address = socket.has_address;
+  });
+  return has_address;
 }
 
 }  // namespace
@@ -82,10 +111,12 @@ uint64_t read_process_start_time(pid_t process_id) {
 }
 
 pid_t find_proxy_parent(pid_t process_id) {
-  if ((read_process_field(process_id, kFlagsFieldIndex) & kForkedWithoutExecFlag) == 0) return 0;
   const auto parent_id = static_cast<pid_t>(read_process_field(process_id, kParentFieldIndex));
   // A daemon has the flag too, but its parent is the process that has adopted it.
-  if (read_process_file(parent_id, "comm") != read_process_file(process_id, "comm")) return 0;
+  const bool is_forked =
+      (read_process_field(process_id, kFlagsFieldIndex) & kForkedWithoutExecFlag) != 0 &&
+      read_process_file(parent_id, "comm") == read_process_file(process_id, "comm");
+  if (!is_forked && !has_connection_as_input(process_id)) return 0;
   // Without a listening socket, the children are clients themselves, and a new one is a new client.
   return may_have_listening_socket(parent_id) || may_have_listening_socket(process_id) ? parent_id
                                                                                        : 0;

@@ -10,8 +10,9 @@ namespace pairstore {
 // Returns 0 if the process does not exist or /proc hides it.
 uint64_t read_process_start_time(pid_t process_id);
 
-// Returns the parent of a child of a forking proxy: the child still runs the parent's program, and
-// one of them may have a listening socket. Returns 0 for any other process.
+// Returns the parent of a proxy's child: the child still runs the parent's program, or has an
+// accepted connection as its standard input, as under inetd. One of the two must be able to have a
+// listening socket. Returns 0 for any other process.
 pid_t find_proxy_parent(pid_t process_id);
 
 }  // namespace pairstore

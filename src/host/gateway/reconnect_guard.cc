@@ -12,6 +12,7 @@ namespace pairstore {
 namespace {
 
 constexpr Duration kWriterQueryInterval = std::chrono::seconds(1);
+constexpr pid_t kInitProcessId = 1;
 
 // Returns an empty string if the volume is as the client left it.
 std::string_view describe_volume_change(const ClientRecord& earlier, const ClientRecord& current) {
@@ -20,6 +21,8 @@ std::string_view describe_volume_change(const ClientRecord& earlier, const Clien
   if (earlier.volume_uuid == Uuid().to_text()) return "";
   if (earlier.volume_uuid != current.volume_uuid) return "replaced by another of its name";
   if (earlier.content_id != current.content_id) return "restored from a snapshot or rolled back";
+  // It has no write to repeat, and the pool fences this gateway if its host has lost the volume.
+  if (earlier.has_closed_drained) return "";
   if (current.usage != ClientUsage::kWriting ||
       !may_other_writer_have_written(earlier.writers, current.writers)) {
     return "";
@@ -58,9 +61,10 @@ class ReconnectGuard final : public nbd::ConnectionServer {
   // The record precedes the reply, from which on the client takes the export for this volume.
   Status admit_client(const Stream& stream, nbd::NegotiatedExport& negotiated) override {
     std::vector clients{describe_client(get_peer_process_id(stream), negotiated)};
-    // A forking proxy reconnects its clients from new children.
+    // A proxy reconnects its clients from new children.
     if (const pid_t parent_id = find_proxy_parent(clients.front().process_id); parent_id != 0) {
       clients.push_back(describe_client(parent_id, negotiated));
+      negotiated.is_proxied = true;
     }
     for (const ClientRecord& client : clients) {
       const std::vector<ClientRecord> earlier_records = registry_.list_earlier_records(client);
@@ -90,8 +94,9 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     const auto transmission = server_->serve_connection(std::move(stream), negotiated);
     const Status status = co_await transmission;
     if (negotiated.connection_id != 0) {
-      const bool was_idle = !status && status.error().code == ErrorCode::kUnavailable;
-      if (!status && !was_idle && !*negotiated.may_repeat_write) {
+      const bool is_drained = !status && !*negotiated.may_repeat_write;
+      const bool was_idle = is_drained && status.error().code == ErrorCode::kUnavailable;
+      if (is_drained && !was_idle) {
         log_failure(is_stopping_ ? registry_.record_drained_connection(negotiated.connection_id)
                                  : registry_.record_closed_reader(negotiated.connection_id,
                                                                   negotiated.access.is_shared()));
@@ -148,8 +153,9 @@ class ReconnectGuard final : public nbd::ConnectionServer {
   }
 
   [[nodiscard]] std::string describe_restart_step(const ClientRecord& client) const {
-    if (client.process_id != 0) return "restart that process";
-    return fmt::format("restart that process, delete {} and restart the gateway",
+    if (client.process_id > kInitProcessId) return "restart that process";
+    return fmt::format("restart {}, delete {} and restart the gateway",
+                       client.process_id == 0 ? "that process" : "the clients of its socket unit",
                        registry_.get_path());
   }
 

@@ -1,11 +1,16 @@
 #include "host/gateway/volume_claims.h"
 
+#include <absl/algorithm/container.h>
+
 #include "protocol/volume_identity.h"
 #include "protocol/writer_name.h"
+#include "runtime/condition.h"
 #include "runtime/linux/uring_runtime.h"
 
 namespace pairstore {
 namespace {
+
+constexpr int kQueriesPerHostTimeout = 8;
 
 // Calls use_client, and then closes the client's sessions.
 Status run_claim_client(const ClaimRequest& request, bool keeps_claims,
@@ -24,30 +29,71 @@ Status run_claim_client(const ClaimRequest& request, bool keeps_claims,
   return status;
 }
 
-proto::AccessCommand::AttachVolume make_claim_conditions(const ClaimRequest& request,
-                                                         const VolumeDescription& volume) {
-  proto::AccessCommand::AttachVolume conditions;
-  if (request.resumed_identity) {
-    *conditions.mutable_expected_identity() = *request.resumed_identity;
-    conditions.set_is_resumption(true);
+Status fence_predecessor(const ClaimRequest& request, UringRuntime& runtime,
+                         const VolumeDescription& volume) {
+  PoolClientOptions options = make_fencing_options(request.gateway, volume.name);
+  options.request_timeout = ClusterClientOptions().control_timeout;
+  options.is_logging_enabled = false;
+  const auto client = create_pool_client(runtime, volume.pool, options);
+  return runtime.run_task(client->open_session());
+}
+
+// By writer name, whether a gateway without a visible socket runs.
+using GatewayLiveness = std::map<std::string, bool>;
+
+// A running gateway sends several keepalives per host_timeout. Earlier pools report none.
+Task<bool> is_gateway_running(Clock& clock, PoolClient& client, const VolumeDescription& volume,
+                              std::string writer_name, GatewayLiveness& liveness) {
+  if (liveness.contains(writer_name)) co_return liveness[writer_name];
+  const Duration period = volume.pool.get_settings().detection.host_timeout;
+  std::ignore = co_await client.open_session();  // Its activity is the pool's point of reference.
+  proto::Query query;
+  query.set_volume_name(volume.name);
+  query.set_writer_activity_milliseconds(period / std::chrono::milliseconds(1));
+  bool is_active = true;
+  for (int index = 0; is_active && index <= kQueriesPerHostTimeout * 3 / 2; ++index) {
+    if (index > 0) co_await sleep_for(clock, period / kQueriesPerHostTimeout);
+    const auto result = co_await client.execute_query(query);
+    if (!result) co_return true;  // The claim reports the error.
+    is_active = absl::c_linear_search(result->active_writer_names(), writer_name);
   }
-  for (const WriterIdentity& writer : volume.writers) {
-    if (is_abandoned_gateway(request.gateway, writer)) {
-      conditions.add_replaced_writer_names(format_writer_name(writer));
-    }
-  }
-  return conditions;
+  co_return liveness[writer_name] = is_active;
 }
 
 Result<VolumeDescription> claim_volume(const ClaimRequest& request, UringRuntime& runtime,
-                                       ClusterClient& client, const std::string& name) {
+                                       ClusterClient& client, const std::string& name,
+                                       GatewayLiveness& liveness) {
   const auto volume = runtime.run_task(client.find_mapped_volume(name));
   if (!volume) return volume;
   if (!volume->writers.empty() && request.mode == AttachMode::kDefault) {
     // See replaced_writer_names. After a failure, the claim reports the error.
     std::ignore = runtime.run_task(client.get_volume_client(*volume).open_session());
   }
-  const auto conditions = make_claim_conditions(request, *volume);
+  const auto is_running = [&](const WriterIdentity& writer) {
+    return runtime.run_task(is_gateway_running(runtime, client.get_volume_client(*volume), *volume,
+                                               format_writer_name(writer), liveness));
+  };
+  proto::AccessCommand::AttachVolume conditions;
+  if (request.resumed_identity) {
+    *conditions.mutable_expected_identity() = *request.resumed_identity;
+    conditions.set_is_resumption(true);
+  }
+  const bool is_reader = volume->is_read_only || request.mode == AttachMode::kReadOnly;
+  for (const WriterIdentity& writer : volume->writers) {
+    if (is_reader) {
+      // The unanswered writes of a dead predecessor must not follow this gateway's start.
+      if (writer.socket_path == request.gateway.writer.socket_path && !is_running(writer)) {
+        const Status status = fence_predecessor(request, runtime, *volume);
+        if (!status) return forward_error(status);
+      }
+    } else if (request.mode == AttachMode::kDefault) {
+      const GatewayPresence presence = probe_gateway(request.gateway, writer);
+      if (presence == GatewayPresence::kExited ||
+          (presence == GatewayPresence::kUnknown && !is_running(writer))) {
+        conditions.add_replaced_writer_names(format_writer_name(writer));
+      }
+    }
+  }
   // The pool compares the identity only when it grants a claim, and a reader takes none.
   const Status status =
       check_volume_identity(name, conditions.expected_identity(), volume->identity);
@@ -60,8 +106,9 @@ Result<VolumeDescription> claim_volume(const ClaimRequest& request, UringRuntime
 ClaimResult claim_volumes(const ClaimRequest& request, const std::set<std::string>& names) {
   ClaimResult result;
   const auto claim_all = [&](UringRuntime& runtime, ClusterClient& client) -> Status {
+    GatewayLiveness liveness;
     for (const std::string& name : names) {
-      const auto volume = claim_volume(request, runtime, client, name);
+      const auto volume = claim_volume(request, runtime, client, name, liveness);
       if (!volume) return forward_error(volume);
       result.volumes.push_back(*volume);
     }

@@ -90,13 +90,11 @@ class Worker final : public nbd::ConnectionServer {
                                         const GatewayIdentity& identity) {
     std::vector<NbdExport> exports;
     for (const VolumeDescription& volume : volumes) {
+      // A reader neither fences nor is fenced by a gateway at its path in another mount namespace.
       const ClusterClientOptions options{
-          .pool_options = {
-              .instance_name = fmt::format("{}:{}", identity.instance_name, volume.name),
-              .identity = identity.writer,
-              .released_instance_name =
-                  fmt::format("{}:{}", identity.released_instance_name, volume.name),
-              .origin = identity.origin}};
+          .pool_options = volume.is_read_only ? PoolClientOptions{.identity = identity.writer,
+                                                                  .origin = identity.origin}
+                                              : make_fencing_options(identity, volume.name)};
       exports.push_back(
           make_export(clients_.emplace_back(*runtime_, *volume.pool.cluster, options), volume));
       pool_clients_.emplace_back(volume.pool.get_pool().name, exports.back().client);

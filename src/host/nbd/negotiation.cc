@@ -197,7 +197,10 @@ class Negotiation final : private StreamHandler {
     result_.is_default_export = name.empty();
     // kGo must repeat the size that kInfo has reported.
     if (result_.size_bytes != 0 && result_.export_index == export_index) co_return true;
-    const auto info = co_await query_export(volume);
+    auto query = notify_on_completion(query_export(volume), condition_);
+    while (status_ && query.is_running()) co_await condition_.wait();
+    if (!status_) co_return false;
+    const auto info = query.take_result();
     if (!info) {
       refuse_option(OptionReplyType::kErrorUnknownExport, info.error().message);
       co_return false;

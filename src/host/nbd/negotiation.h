@@ -24,6 +24,8 @@ struct NegotiatedExport {
   Status read_permission;
   uint64_t connection_id = 0;  // Set by ConnectionServer::admit_client() for its own use.
   int socket_descriptor = -1;  // Of the stream, if it is a Unix socket of the kernel.
+  // The peer relays for the client, so a reply that it has read may still be lost.
+  bool is_proxied = false;
   // If not null, the transmission clears it at its end if the client has read the reply to every
   // write that was submitted to the pool.
   std::shared_ptr<std::atomic<bool>> may_repeat_write;

@@ -23,6 +23,11 @@ size_t get_buffer_size(const RequestHeader& header) {
   return command == Command::kRead || command == Command::kWrite ? header.length.get() : 0;
 }
 
+bool is_disconnect_request(ByteSpan data) {
+  const auto header = consume_struct<RequestHeader>(data);
+  return header && header->command.get() == Command::kDisconnect;
+}
+
 }  // namespace
 
 uint64_t Transmission::Request::get_memory_size() const { return buffer_size + kRequestOverhead; }
@@ -56,7 +61,8 @@ Task<Status> Transmission::serve_requests() {
 Task<> Transmission::wait_for_write_replies() {
   set_write_barrier();
   const TimePoint deadline = clock_.get_time() + kFinalReplyTimeout;
-  while (stream_ && !confirm_write_barrier() && clock_.get_time() < deadline) {
+  while (stream_ && !negotiated_.is_proxied && !confirm_write_barrier() &&
+         clock_.get_time() < deadline) {
     co_await sleep_for(clock_, kReplyPollInterval);
   }
 }
@@ -66,7 +72,8 @@ bool Transmission::confirm_write_barrier() {
   if (!stream_) return false;
   const size_t queued_bytes = stream_->get_queued_bytes();
   int socket_bytes = 0;  // Includes the kernel's overhead, and drops to 0 when the peer closes.
-  const bool is_known = ioctl(negotiated_.socket_descriptor, SIOCOUTQ, &socket_bytes) == 0 &&
+  const bool is_known = !negotiated_.is_proxied &&
+                        ioctl(negotiated_.socket_descriptor, SIOCOUTQ, &socket_bytes) == 0 &&
                         !stream_->is_closed_by_peer();
   return write_replies_.confirm_barrier(is_known ? queued_bytes + static_cast<size_t>(socket_bytes)
                                                  : UINT64_MAX);
@@ -108,7 +115,9 @@ void Transmission::stop_reading() {
 }
 
 size_t Transmission::handle_data(ByteSpan data) {
-  if (close_if_abandoned()) return 0;
+  const bool is_orderly_close =
+      state_ == State::kReadingHeader && request_bytes_ == 0 && is_disconnect_request(data);
+  if (!is_orderly_close && close_if_abandoned()) return 0;
   ByteSpan remaining = data;
   while (true) {
     if (state_ == State::kReadingPayload) consume_payload(remaining);
@@ -133,6 +142,10 @@ void Transmission::handle_close(const Error& /*error*/) {
   // A write that was not submitted is unanswered too.
   if (next_request_ && next_request_->header.command.get() != Command::kRead) {
     write_replies_.add_write();
+  }
+  if (!negotiated_.is_proxied && stream_->has_peer_read_all_output()) {
+    set_write_barrier();
+    write_replies_.confirm_barrier(/*max_unread_bytes=*/0);
   }
   stream_.reset();
   stop_reading();

@@ -7,6 +7,7 @@
 #include "protocol/frame.h"
 #include "protocol/host_rules.h"
 #include "protocol/manager_record_rules.h"
+#include "protocol/writer_name.h"
 
 namespace pairstore {
 
@@ -105,6 +106,9 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
           .ByteSizeLong();
     };
     status = fill_query_page(*query, volumes, add_volume, result);
+    if (query->writer_activity_milliseconds() > 0 && result.volumes_size() == 1) {
+      add_active_writers(std::chrono::milliseconds(query->writer_activity_milliseconds()), result);
+    }
   }
   if (!status) {
     replies_.send_read_reply(context, forward_error(status), state_.get_read_barrier_offset());
@@ -162,6 +166,20 @@ proto::VolumeInfo ReadPath::describe_volume(const Volume& volume,
     *info.mutable_access() = std::move(own);
   }
   return info;
+}
+
+void ReadPath::add_active_writers(Duration period, proto::QueryResult& result) const {
+  const proto::VolumeInfo& volume = result.volumes(0);
+  const auto& writers = state_.get_access().get_claims().get_claim(volume.id()).writers;
+  const auto is_active = [&](ClientId client_id) {
+    return state_.get_sessions().is_recently_active(client_id, period);
+  };
+  for (const auto& listed : volume.access().writers()) {
+    const auto writer = writers.find(get_stored_identity(listed, listed.name()));
+    if (writer != writers.end() && std::ranges::any_of(writer->second.client_ids, is_active)) {
+      result.add_active_writer_names(listed.name());
+    }
+  }
 }
 
 Task<> ReadPath::send_allocation_map(RequestContext context) {

@@ -44,6 +44,7 @@ class ReadPath {
   void refuse_read(const RequestContext& context, const Error& error);
   [[nodiscard]] proto::VolumeInfo describe_volume(const Volume& volume,
                                                   CredentialId credential_id) const;
+  void add_active_writers(Duration period, proto::QueryResult& result) const;
   Task<> send_allocation_map(RequestContext context);
 
   PoolState& state_;

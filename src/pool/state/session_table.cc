@@ -248,6 +248,13 @@ void HostSessionTable::record_activity_of_all(TimePoint time) {
     session.first_activity = session.last_activity = time;
 }
 
+bool HostSessionTable::is_recently_active(ClientId client_id, Duration period) const {
+  const auto session = find_session(client_id);
+  return session && std::ranges::none_of(sessions_, [&](const auto& entry) {
+           return entry.second.last_activity > (*session)->last_activity + period;
+         });
+}
+
 std::vector<ClientId> HostSessionTable::list_inactive_sessions(TimePoint time,
                                                                size_t max_count) const {
   std::vector<ClientId> client_ids;

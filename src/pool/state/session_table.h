@@ -87,6 +87,8 @@ class HostSessionTable {
   [[nodiscard]] TimePoint get_last_activity(ClientId client_id) const {
     return sessions_.at(client_id).last_activity;
   }
+  // True if the session exists, and no other was active more than period after it.
+  [[nodiscard]] bool is_recently_active(ClientId client_id, Duration period) const;
   // Returns up to max_count sessions whose last activity was before time.
   [[nodiscard]] std::vector<ClientId> list_inactive_sessions(TimePoint time,
                                                              size_t max_count) const;

@@ -22,6 +22,7 @@ struct DetachedStream {
   std::shared_ptr<ReadAheadMeter> read_ahead_meter;
   // At the end of its input the stream stops, and stays detachable instead of reporting the close.
   bool defers_close = false;
+  bool has_lost_output = false;  // The connection has ended before the peer read all output.
 };
 
 // A Stream that runs its socket on the event loop of its handler.

@@ -31,6 +31,9 @@ class MovableStream final : public Stream, private StreamHandler, private EventS
   [[nodiscard]] std::optional<size_t> find_unacknowledged_bytes() const override;
   void set_reading_paused(bool is_paused) override;
   [[nodiscard]] bool is_closed_by_peer() const override;
+  [[nodiscard]] bool has_peer_read_all_output() override {
+    return local_ && local_->has_peer_read_all_output();
+  }
   [[nodiscard]] std::string get_peer_host() const override;
   [[nodiscard]] std::optional<uint64_t> get_key_id() const override {
     return local_ ? local_->get_key_id() : key_id_;

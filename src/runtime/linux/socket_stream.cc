@@ -1,6 +1,8 @@
 #include "runtime/linux/socket_stream.h"
 
 #include <absl/container/inlined_vector.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <climits>
@@ -64,12 +66,14 @@ class SocketStream final : public TransportStream, private EventSource {
     return {.socket = std::move(socket_),
             .server_address = server_address_,
             .input = copy_bytes(input_->get_bytes()),
-            .output = copy_bytes(output_.get_bytes())};
+            .output = copy_bytes(output_.get_bytes()),
+            .has_lost_output = has_lost_output_};
   }
 
   Status adopt_detached_socket(DetachedStream detached) {
     is_paused_ = true;
     defers_close_ = detached.defers_close;
+    has_lost_output_ = detached.has_lost_output;
     input_->append_bytes(detached.input);
     update_read_ahead();
     output_.append_bytes(detached.output);
@@ -110,6 +114,18 @@ class SocketStream final : public TransportStream, private EventSource {
   }
 
   [[nodiscard]] bool is_closed_by_peer() const override { return has_hung_up(socket_); }
+
+  // A peer that closes with unread input sets ECONNRESET, and then SIOCOUTQ drops to 0.
+  [[nodiscard]] bool has_peer_read_all_output() override {
+    if (state_ == State::kClosed || has_lost_output_) return !has_lost_output_;
+    int unread_bytes = 0;
+    if (server_address_.port != 0 || output_.get_size() > 0 ||
+        ioctl(socket_.get(), SIOCOUTQ, &unread_bytes) != 0 || unread_bytes > 0) {
+      return false;
+    }
+    has_lost_output_ = get_connect_error(socket_) != 0;
+    return !has_lost_output_;
+  }
 
   [[nodiscard]] std::string get_peer_host() const override {
     SocketAddress peer;
@@ -235,6 +251,7 @@ class SocketStream final : public TransportStream, private EventSource {
     } else if (result == 0) {
       report_close("closed by the peer");
     } else if (error_number != EAGAIN) {
+      has_lost_output_ = true;
       if (defers_close_) shutdown(socket_.get(), SHUT_RDWR);  // So that the error is permanent.
       report_close(describe_errno(error_number));
     }
@@ -302,6 +319,7 @@ class SocketStream final : public TransportStream, private EventSource {
     const Error error{ErrorCode::kUnavailable,
                       fmt::format("connection to {} {}: {}", server_address_.to_string(),
                                   state_ == State::kConnected ? "ended" : "failed", cause)};
+    has_lost_output_ = !has_peer_read_all_output();
     state_ = State::kClosed;
     close_socket();
     notification_timer_->cancel();
@@ -326,6 +344,7 @@ class SocketStream final : public TransportStream, private EventSource {
   std::unique_ptr<Timer> notification_timer_;
   State state_ = State::kConnecting;
   bool defers_close_ = false;
+  bool has_lost_output_ = false;
   bool is_paused_ = false;
   bool is_send_blocked_ = false;
   bool is_drain_expected_ = false;

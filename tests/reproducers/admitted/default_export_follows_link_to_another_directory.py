@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A reconnecting process never reaches another volume.
 
 Case: a process writes the default export of a gateway for 'records' through a symbolic link. The

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """An offline pool delays new handshakes and fails none, and a gateway serves 2,048 connections.
 
 A gateway exports `offline` and `online`, from two pools. The host cannot reach the first pool. A

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A write that QEMU resends to a restarted gateway does not undo another host's write.
 
 QEMU reaches a shared volume through a forking proxy. Its write O is applied, and the proxy reads

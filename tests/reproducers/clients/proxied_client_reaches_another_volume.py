@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A reconnecting process never reaches another volume.
 
 QEMU uses the default export through an inetd-style proxy, which runs a new program for each

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A read-only attach does not affect the volume's writer.
 
 Two containers of one machine each have their own directory at the same path, as with /run. A

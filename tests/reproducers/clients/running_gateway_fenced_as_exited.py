@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """The other processes of a writer may write too, and a gateway replaces only a gateway of its
 machine that has exited (docs/security.md, "One writer").
 

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A client that closes without having read a write's reply cannot undo another host's write.
 
 A client sends a write O to a shared volume, which is applied. db2 reads O and writes N. The client
