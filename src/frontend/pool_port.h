@@ -64,6 +64,9 @@ class PoolPort {
   // False if the partner may have changed volumes or mappings without this controller's knowledge.
   // On the owner, only HostOpcode::kConfirmState proves the opposite.
   [[nodiscard]] virtual bool is_view_current() const = 0;
+  // True on a partner whose thread has just been stalled. It may not have learned yet that its
+  // mirror is stale, so commands that depend on is_view_current() must wait.
+  [[nodiscard]] virtual bool has_stalled_recently() const = 0;
   // As of the partner's last heartbeat. False if it is down or silent.
   [[nodiscard]] virtual bool is_partner_serving() const = 0;
   // As of the last mailbox record that this controller has seen.

@@ -134,6 +134,7 @@ RequestRouter::RequestRouter(Clock& clock, const PoolLocator& pool, size_t contr
       paths_(clock),
       tick_timer_(clock, pool.get_settings().detection.heartbeat_interval, [this] {
         publish_target_uuid();
+        update_stall();
         update_isolation();
         update_paths();
         record_logins();
@@ -203,6 +204,18 @@ void RequestRouter::exchange_delivery_reports() {
            });
   });
   paths_.set_delivery_reports(delivery_reports_);
+}
+
+bool RequestRouter::is_tick_overdue() const {
+  return clock_.get_time() - last_tick_time_ >
+         pool_.get_settings().detection.heartbeat_interval * 3 / 2;
+}
+
+void RequestRouter::update_stall() {
+  constexpr int kRecoveryTickCount = 2;
+  ticks_until_recovery_ =
+      is_tick_overdue() ? kRecoveryTickCount : std::max(ticks_until_recovery_ - 1, 0);
+  last_tick_time_ = clock_.get_time();
 }
 
 void RequestRouter::update_isolation() {

@@ -44,6 +44,9 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
     return state_ != nullptr &&
            (is_owner() ? !is_isolated_ : callbacks_.find_partner_status() != nullptr);
   }
+  [[nodiscard]] bool has_stalled_recently() const override {
+    return !is_owner() && (ticks_until_recovery_ > 0 || is_tick_overdue());
+  }
   [[nodiscard]] bool is_partner_serving() const override {
     const proto::PeerStatus* partner = callbacks_.find_partner_status();
     return partner != nullptr && partner->role() == proto::PeerStatus::ROLE_SERVING;
@@ -92,6 +95,9 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
 
   [[nodiscard]] bool is_unit_reserved(VolumeId volume_id) const;
   void publish_target_uuid();
+  // True if this thread has not run for so long that the owner may have dropped its mirror.
+  [[nodiscard]] bool is_tick_overdue() const;
+  void update_stall();
   void update_isolation();
   void record_logins();
   void record_deliveries();
@@ -110,6 +116,8 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   PoolServer* server_ = nullptr;
   InactivityTimer isolation_timer_;
   bool is_isolated_ = false;
+  TimePoint last_tick_time_ = clock_.get_time();
+  int ticks_until_recovery_ = 0;
   const PoolState* state_ = nullptr;
   std::shared_ptr<const AccessView> access_view_;
   uint64_t access_view_version_ = 0;

@@ -41,6 +41,10 @@ void AdminQueue::handle_command(const Command& command) {
     send_pending_event();
     return;
   }
+  if (is_identify_namespace(command) && subsystem_.port.has_stalled_recently()) {
+    delayed_commands_.push_back(command);
+    return;
+  }
   Response response = execute_command(command);
   if (!response.data.empty() && response.data.size() != command.data_length) {
     connection_.send_response(command.id, StatusCode::kInvalidDataLength);
@@ -49,6 +53,13 @@ void AdminQueue::handle_command(const Command& command) {
     hold_page(command, std::move(response.data));
   } else {
     connection_.send_response(command.id, response.status, response.data, response.result);
+  }
+}
+
+void AdminQueue::retry_delayed_commands() {
+  for (const Command& command : std::exchange(delayed_commands_, {})) {
+    handle_command(command);
+    connection_.get_account().update_output();
   }
 }
 
@@ -215,7 +226,9 @@ Response AdminQueue::set_property(const Command& command) {
 
 void AdminQueue::reset_controller() {
   if (std::exchange(event_command_id_, std::nullopt)) connection_.discard_command();
-  for (size_t count = std::exchange(unconfirmed_pages_, {}).size(); count > 0; --count) {
+  for (size_t count = std::exchange(unconfirmed_pages_, {}).size() +
+                      std::exchange(delayed_commands_, {}).size();
+       count > 0; --count) {
     connection_.discard_command();
   }
   configuration_ &= ~kShutdownRequestMask;

@@ -34,6 +34,8 @@ class AdminQueue {
   void set_ana_state(AnaState state, bool must_report);
   // Makes the host repeat each Identify that was refused, once it can succeed.
   void report_unidentified_namespaces();
+  // Executes the Identify commands that waited for PoolPort::has_stalled_recently().
+  void retry_delayed_commands();
   // Completes the Identify commands that await HostOpcode::kConfirmState.
   void release_unconfirmed_pages(bool is_confirmed);
   // Reports entries that the host has not read.
@@ -105,6 +107,7 @@ class AdminQueue {
   std::unique_ptr<RequestChannel> confirmation_channel_;
   std::map<uint64_t, UnconfirmedPage> unconfirmed_pages_;  // By sequence number.
   uint64_t confirmation_count_ = 0;
+  std::vector<Command> delayed_commands_;
   ReservationLog reservation_log_;
   std::optional<uint16_t> event_command_id_;
   // Unions of Event::mask.

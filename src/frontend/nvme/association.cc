@@ -421,6 +421,7 @@ void Association::handle_tick(Duration interval) {
   ana_state_age_.add_tick(interval);
   last_queue_age_.add_tick(interval);
   check_timeouts();
+  admin_.retry_delayed_commands();
   host_ ? admin_.report_unidentified_namespaces() : admin_.update_discovery_log();
   if (admin_.get_ana_state() == AnaState::kNonOptimized &&
       ana_state_age_.has_exceeded(kRedirectionPeriod)) {

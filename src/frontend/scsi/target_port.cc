@@ -30,7 +30,8 @@ void TargetPort::update_access_state() {
       transition_start_time_ ? now - *transition_start_time_ : Duration::max();
   AccessState state = is_serving ? AccessState::kOptimized : AccessState::kStandby;
   if (transition_time < kMaxTransitionTime) state = AccessState::kTransitioning;
-  const bool is_holding = transition_time < kMaxHoldTime;
+  const bool is_holding = transition_time < kMaxHoldTime ||
+                          (state == AccessState::kStandby && options_.pool.has_stalled_recently());
   if (is_holding && !nexuses_.empty()) poll_timer_->start(kTransitionPollInterval);
   if (state == state_ && is_holding == is_holding_commands_) return;
 
