@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "ha/handover.h"
+#include "ha/recovery/missing_commit.h"
 #include "journal/position_encoding.h"
 
 namespace pairstore {
@@ -221,6 +222,7 @@ proto::PeerStatus Coordinator::get_peer_status() const {
   *status.mutable_health() = health_.describe_health();
   status.set_pool_uuid(replica_.journal.get_pool_uuid().to_bytes());
   *status.mutable_shelf_versions() = encode_shelf_versions(replica_.journal.get_shelf_versions());
+  add_commit_receipts(node_, get_record(), status);
   if (ownership_) {
     status.set_do_all_hosts_reach_partner(hosts_.get_paths().list_hosts_without_partner().empty());
     status.set_role(is_serving() ? proto::PeerStatus::ROLE_SERVING

@@ -62,6 +62,15 @@ ShelfStates Ownership::get_shelf_states() {
   return shelves;
 }
 
+bool Ownership::is_superseded() {
+  const auto& partner = node_.partner.get_recent_status();
+  return partner && partner->record_epoch() > get_epoch();
+}
+
+CommitReceipts Ownership::list_current_receipts() {
+  return is_superseded() ? CommitReceipts() : list_remote_receipts(node_, get_shelf_states());
+}
+
 Task<> Ownership::wait_for_shelves(std::function<bool()> predicate) {
   co_await condition_.wait_until(std::move(predicate),
                                  node_.get_settings().detection.shelf_timeout);
@@ -195,6 +204,10 @@ void Ownership::handle_partner_change() {
                .message = fmt::format("{} reports epoch {}", node_.get_partner_name(),
                                       partner->record_epoch())});
   }
+  if (!is_serving()) return;
+  const Status status =
+      update_missing_commit(node_, mailbox_.get_record(), list_current_receipts());
+  if (!status) end_epoch(status.error());
 }
 
 void Ownership::drop_mirror(std::string_view reason) {

@@ -2,6 +2,7 @@
 
 #include "ha/mirror/journal_repairer.h"
 #include "ha/mirror/replicator.h"
+#include "ha/recovery/missing_commit.h"
 #include "pool/pool_server.h"
 #include "store/worker/store_proxy.h"
 
@@ -24,6 +25,9 @@ class Ownership {
   ~Ownership();
 
   [[nodiscard]] ShelfStates get_shelf_states();
+  // Returns the receipts of the reserved shelves and of the partner, or none once the partner has
+  // seen a later epoch, whose commits this one's record cannot list.
+  [[nodiscard]] CommitReceipts list_current_receipts();
   // Evaluates predicate whenever a shelf changes, for at most detection.shelf_timeout.
   Task<> wait_for_shelves(std::function<bool()> predicate);
   // The store waits for unavailable disks without a limit. Returns the result of task, or cancels
@@ -57,6 +61,7 @@ class Ownership {
   [[nodiscard]] PoolServer& get_server() const { return *server_; }
 
  private:
+  [[nodiscard]] bool is_superseded();
   void handle_shelf_change(size_t shelf_index);
   void handle_replication_progress();
   [[nodiscard]] std::vector<std::string> list_unavailable_shelves();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ha/recovery/served_history.h"
 #include "journal/position_encoding.h"
 #include "protocol/feature_level.h"
 
@@ -115,6 +116,7 @@ proto::MailboxRecord make_ownership_record(const proto::MailboxRecord& adopted,
     record.set_data_generation(adopted.data_generation() + 1);
     record.set_data_loss_epoch(owner.epoch);
   }
+  append_served_epoch(adopted, owner.epoch_ends, owner.epoch_id, record);
 
   set_disk_log(adopted, owner, record);
   // The former owner may have acknowledged any record up to the head.

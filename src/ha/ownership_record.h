@@ -14,6 +14,7 @@ namespace pairstore {
 struct NewOwner {
   std::string name;
   Epoch epoch = 0;
+  uint64_t epoch_id = 0;  // See proto::ServedEpoch.
   uint64_t journal_id = 0;
   JournalPosition head;                     // The end of the recovered journal.
   std::vector<JournalPosition> epoch_ends;  // See list_epoch_ends().

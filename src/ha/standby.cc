@@ -4,6 +4,7 @@
 #include "ha/journal_recovery.h"
 #include "ha/ownership_record.h"
 #include "ha/recovery/absent_partner.h"
+#include "ha/recovery/missing_commit.h"
 #include "journal/position_encoding.h"
 
 namespace pairstore {
@@ -80,6 +81,7 @@ Task<> Standby::poll_mailbox() {
   if (waiting_receiver_ && waiting_receiver_->is_ready_to_accept())
     receiver.swap(waiting_receiver_);
 
+  const CommitReceipts receipts = list_remote_receipts(node_, get_shelf_states());
   Result<proto::MailboxRecord> record = co_await read_record();
   if (record) record = check_journal_controller(node_, std::move(*record));
   if (!record) {
@@ -87,7 +89,11 @@ Task<> Standby::poll_mailbox() {
     if (receiver) receiver->refuse(record.error());
     co_return;
   }
-  if (receiver) accept_mirror(std::move(receiver), *record);
+  const bool has_skipped_merge = has_missing_commit(node_);
+  const Status complete = update_missing_commit(node_, *record, receipts);
+  if (has_skipped_merge && complete) merged_partner_incarnation_ = 0;
+  if (receiver && !complete) receiver->refuse(complete.error());
+  if (receiver && complete) accept_mirror(std::move(receiver), *record);
   takeover_deferral_.record_partner_attempt(find_partner_attempt(*record),
                                             node_.runtime.get_time());
   if (is_partner_serving(record->epoch())) takeover_deferral_.reset_timeouts();
@@ -115,7 +121,8 @@ void Standby::merge_partner_shelf_versions() {
   JournalRegion& journal = node_.replica.journal;
   const auto& partner = node_.partner.get_recent_status();
   merged_partner_incarnation_ = partner ? partner->incarnation() : 0;
-  if (!partner || journal.get_pool_uuid().is_nil() ||
+  // The versions of another history would leave the served one without a majority.
+  if (!partner || has_missing_commit(node_) || journal.get_pool_uuid().is_nil() ||
       partner->pool_uuid() != journal.get_pool_uuid().to_bytes()) {
     return;
   }
@@ -279,7 +286,7 @@ void Standby::accept_mirror(std::unique_ptr<MirrorReceiver> receiver,
     if (!is_mutation_enabled("retained-journal-id")) {
       node_.replica.journal.set_retained_journal_id(find_fallback_journal_id(node_, record));
     }
-    status = receiver->accept();
+    status = receiver->accept(record);
   }
   if (status) {
     receiver_ = std::move(receiver);
@@ -303,7 +310,7 @@ ShelfStates Standby::get_shelf_states() const {
 }
 
 Status Standby::evaluate_partner_wait(const proto::MailboxRecord& record) const {
-  if (may_omit_absent_nodes_) return {};
+  if (may_omit_absent_nodes_ || has_missing_commit(node_)) return {};
   const std::optional<proto::PeerStatus>& partner = node_.partner.get_recent_status();
   const bool is_merged = partner && partner->incarnation() == merged_partner_incarnation_;
   const Status status =

@@ -7,6 +7,7 @@
 #include "ha/journal_recovery.h"
 #include "ha/ownership_record.h"
 #include "ha/recovery/abandoned_records.h"
+#include "ha/recovery/missing_commit.h"
 #include "ha/standby.h"
 #include "ha/takeover_trace.h"
 #include "journal/position_encoding.h"
@@ -51,7 +52,11 @@ Status check_takeover_allowed(const NodeContext& node, const proto::MailboxRecor
                               const TakeoverRequest& request) {
   const std::string& owner = record.current_owner();
   if (const auto key = get_pool_key(node, record); !key) return forward_error(key);
-  if (request.accept_data_loss || record.is_disk_log_complete()) return {};
+  if (request.accept_data_loss) return {};
+  if (const auto missing = find_missing_commit(node, record)) {
+    return make_missing_commit_error(node, record, *missing);
+  }
+  if (record.is_disk_log_complete()) return {};
   if (is_in_sync(record)) {
     if (has_current_journal_id(node, record)) return {};
     return make_error(ErrorCode::kDataLoss,
@@ -207,6 +212,7 @@ NewOwner describe_new_owner(const NodeContext& node, Epoch epoch,
   const proto::PeerStatus* partner = node.partner.find_standby_status(adopted.epoch());
   NewOwner owner{.name = node.get_name(),
                  .epoch = epoch,
+                 .epoch_id = node.incarnation,
                  .journal_id = replica.journal.get_journal_id(),
                  .head = replica.get_ring().get_head(),
                  .epoch_ends = list_epoch_ends(replica.get_ring()),
@@ -222,6 +228,16 @@ NewOwner describe_new_owner(const NodeContext& node, Epoch epoch,
     owner.wrapped_pool_key = generate_wrapped_pool_key(node.runtime, node.master_key);
   }
   return owner;
+}
+
+// The end of step 4. Returns a commit that the history would lack with the recovered journal.
+std::optional<CommitReceipt> find_unrecovered_commit(const NodeContext& node, Ownership& ownership,
+                                                     const proto::MailboxRecord& adopted) {
+  const NewOwner owner{.name = node.get_name(),
+                       .epoch = ownership.get_epoch(),
+                       .epoch_ends = list_epoch_ends(node.replica.get_ring())};
+  return find_missing_commit(node, make_ownership_record(adopted, owner),
+                             ownership.list_current_receipts());
 }
 
 // Step 5.
@@ -320,6 +336,11 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
   // Step 4: find the end of the journal, and make sure that nothing before it is missing.
   status = co_await recover_journal(node, mailbox, adopted, request);
   if (!status && status.error().code != ErrorCode::kDataLoss) co_return forward_error(status);
+  JournalPosition committed = decode_position(adopted.committed());
+  if (const auto missing = find_unrecovered_commit(node, ownership, adopted); missing && status) {
+    status = make_missing_commit_error(node, adopted, *missing);
+    committed = {.epoch = missing->epoch, .lsn = missing->lsn};
+  }
   const bool has_lost_data = !status;
   if (has_lost_data) {
     record_probe("takeover.gap");
@@ -338,8 +359,7 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
   }
   TakeoverResult result;
   if (has_lost_data) {
-    result.data_loss =
-        describe_data_loss(node.pool.get_pool().name, ring, decode_position(adopted.committed()));
+    result.data_loss = describe_data_loss(node.pool.get_pool().name, ring, committed);
   }
   trace.finish_phase("recover");
 
@@ -354,6 +374,7 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
   const bool has_loaded_pool = !node.replica.is_indexed;
   Task<Status> load = load_pool(node, ownership, decode_position(adopted.checkpoint()), trace);
   status = co_await ownership.limit_wait_for_disks(std::move(load), standby.get_store_timeout());
+  if (status) status = update_missing_commit(node, record, ownership.list_current_receipts());
   if (!status) {
     co_await restore_adopted_record(mailbox, adopted);
     co_return forward_error(status);

@@ -91,6 +91,10 @@ Result<JournalRegion> JournalRegion::open(Runtime& runtime, const PoolLocator& p
   JournalRegion region(std::move(*mapping));
   RegionHeader& header = region.header_;
   header = load_region_header(region.mapping_->get_bytes()).value_or(RegionHeader());
+  for (const ReceiptSlot slot : kReceiptSlots) {
+    const CommitReceipt receipt = load_commit_receipt(slot, region.mapping_->get_bytes());
+    region.set_receipt(slot, header.pool_uuid.is_nil() ? CommitReceipt() : receipt);
+  }
 
   if (header.magic != kRegionMagic) {
     header = {.magic = kRegionMagic,
@@ -151,6 +155,11 @@ JournalPosition JournalRegion::get_acknowledged_position() const {
   const AcknowledgedPosition stored = header_.acknowledged;
   if (!stored.is_valid()) return {};
   return {.epoch = stored.epoch, .lsn = stored.lsn};
+}
+
+void JournalRegion::set_receipt(ReceiptSlot slot, const CommitReceipt& receipt) {
+  receipts_[std::to_underlying(slot)] = receipt;
+  store_commit_receipt(slot, receipt, mapping_->get_bytes());
 }
 
 void JournalRegion::prefault_ahead_of_head() {

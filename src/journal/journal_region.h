@@ -46,6 +46,11 @@ class JournalRegion {
   void set_acknowledged_position(const JournalPosition& position);
   // Only the epoch and the LSN are set, and neither if the position is unknown.
   [[nodiscard]] JournalPosition get_acknowledged_position() const;
+  // Receipts outlast a change of the journal ID.
+  [[nodiscard]] const CommitReceipt& get_receipt(ReceiptSlot slot) const {
+    return receipts_[std::to_underlying(slot)];
+  }
+  void set_receipt(ReceiptSlot slot, const CommitReceipt& receipt);
   // Stored here so that a restarted controller still recognizes a shelf that was rolled back.
   [[nodiscard]] ShelfVersions& get_shelf_versions() { return header_.shelf_versions; }
   // Call after a change through get_pool_uuid() or get_shelf_versions(). Also repairs the header.
@@ -58,6 +63,7 @@ class JournalRegion {
   std::unique_ptr<MappedRegion> mapping_;
   JournalRing ring_;
   RegionHeader header_{};  // The mapped header can be damaged at any time, so only open() reads it.
+  std::array<CommitReceipt, kReceiptSlots.size()> receipts_;
   uint32_t controller_name_crc_ = 0;
   std::optional<uint64_t> prefaulted_offset_;
 };

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstring>
+#include <utility>
 
 #include "base/crc32c.h"
 
@@ -14,6 +15,21 @@ struct HeaderCopy {
   RegionHeader header;
   uint64_t crc;
 };
+
+struct StoredReceipt {
+  CommitReceipt receipt;
+  uint64_t crc;
+};
+
+size_t get_receipt_offset(ReceiptSlot slot) {
+  constexpr size_t kFirstReceiptOffset = 256;
+  return kFirstReceiptOffset + (std::to_underlying(slot) * sizeof(StoredReceipt));
+}
+
+// An empty slot is all zeroes, as in the journals of earlier releases.
+uint32_t compute_receipt_crc(const CommitReceipt& receipt) {
+  return receipt == CommitReceipt() ? 0 : compute_crc32c(view_struct_bytes(receipt));
+}
 
 // The acknowledged position changes with each commit, and has its own check value.
 uint32_t compute_header_crc(RegionHeader header) {
@@ -60,6 +76,17 @@ void store_acknowledged_position(const AcknowledgedPosition& position, MutableBy
   copy_into(destination, view_struct_bytes(position));
   std::atomic_signal_fence(std::memory_order_seq_cst);
   copy_into(destination.subspan(kHeaderCopyOffset), view_struct_bytes(position));
+}
+
+CommitReceipt load_commit_receipt(ReceiptSlot slot, ByteSpan block) {
+  ByteSpan bytes = block.subspan(get_receipt_offset(slot));
+  const auto stored = consume_struct<StoredReceipt>(bytes).value_or(StoredReceipt());
+  return stored.crc == compute_receipt_crc(stored.receipt) ? stored.receipt : CommitReceipt();
+}
+
+void store_commit_receipt(ReceiptSlot slot, const CommitReceipt& receipt, MutableByteSpan block) {
+  const StoredReceipt stored{.receipt = receipt, .crc = compute_receipt_crc(receipt)};
+  store_if_different(block.subspan(get_receipt_offset(slot)), view_struct_bytes(stored));
 }
 
 }  // namespace pairstore

@@ -34,6 +34,25 @@ struct AcknowledgedPosition {
   uint64_t check_value;  // Exposes a torn or damaged value.
 };
 
+// A node's evidence that a record was committed. The default stands for none.
+struct CommitReceipt {
+  Epoch epoch = 0;
+  uint64_t epoch_id = 0;  // See proto::ServedEpoch.
+  Lsn lsn = 0;
+  uint32_t node_index = 0;  // In the pair's controllers, followed by its shelves.
+  // 1 if the record is committed only according to ServedEpoch.are_mirrored_records_committed.
+  uint32_t is_only_mirrored = 0;
+
+  bool operator==(const CommitReceipt&) const = default;
+};
+static_assert(FixedLayout<CommitReceipt> && sizeof(CommitReceipt) == 32);
+
+enum class ReceiptSlot : uint8_t {
+  kLastCommit,     // The newest commit that this controller has made or mirrored.
+  kMissingCommit,  // Of any node: a commit that the served history lacks.
+};
+inline constexpr std::array kReceiptSlots{ReceiptSlot::kLastCommit, ReceiptSlot::kMissingCommit};
+
 inline constexpr std::array<char, 8> kRegionMagic{'P', 'S', 'J', 'O', 'U', 'R', 'N', 'L'};
 
 struct RegionHeader {
@@ -59,5 +78,8 @@ std::optional<RegionHeader> load_region_header(ByteSpan block);
 void store_region_header(const RegionHeader& header, MutableByteSpan block);
 // Stores that member of the header and then of its copy, which needs no new checksum.
 void store_acknowledged_position(const AcknowledgedPosition& position, MutableByteSpan block);
+// Returns the default receipt if the slot is empty or damaged.
+CommitReceipt load_commit_receipt(ReceiptSlot slot, ByteSpan block);
+void store_commit_receipt(ReceiptSlot slot, const CommitReceipt& receipt, MutableByteSpan block);
 
 }  // namespace pairstore

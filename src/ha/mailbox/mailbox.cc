@@ -3,13 +3,15 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "ha/recovery/missing_commit.h"
 #include "protocol/volume_identity.h"
 
 namespace pairstore {
 namespace {
 
-proto::Reservation assign_next_epoch(proto::Reservation reservation, const ShelfClients& shelves) {
-  reservation.set_epoch(get_next_epoch(shelves));
+proto::Reservation assign_next_epoch(proto::Reservation reservation, const NodeContext& node) {
+  reservation.set_epoch(
+      std::max(get_next_epoch(node.shelves), get_last_epoch_of_missing_history(node) + 1));
   return reservation;
 }
 
@@ -32,7 +34,7 @@ Mailbox::Mailbox(const NodeContext& node, proto::Reservation reservation, Callba
       journal_(node.replica.journal),
       callbacks_(std::move(callbacks)),
       condition_(runtime_),
-      reservation_(node.shelves, assign_next_epoch(std::move(reservation), node.shelves),
+      reservation_(node.shelves, assign_next_epoch(std::move(reservation), node),
                    {.on_shelf_change = [this](size_t index) { handle_shelf_change(index); },
                     .on_conflict = [this](const Error& error) { callbacks_.on_failure(error); },
                     .on_session_held = [this](size_t index) { handle_held_session(index); }}),
@@ -72,6 +74,16 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch, bool accept_data_loss) 
   }
 
   if (Status created = node_.check_pool_created(quorum->record); !created) co_return created;
+
+  // No voter's record may be overwritten if it is the only evidence of a commit.
+  accepts_data_loss_ = accept_data_loss;
+  for (size_t index = 0; index < kShelfCount && !accept_data_loss; ++index) {
+    const std::optional<proto::ShelfState>& state = states[index];
+    if (!state) continue;
+    Status complete =
+        update_missing_commit(node_, quorum->record, {make_shelf_receipt(index, *state)});
+    if (!complete) co_return complete;
+  }
 
   record_ = std::move(quorum->record);
   if (record_.epoch() == 0) {
@@ -238,6 +250,11 @@ Status Mailbox::evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfSt
     update_known_versions(journal_.get_shelf_versions(), shelf_index, record);
     return make_error(ErrorCode::kReservationConflict,
                       "a slower shelf holds a newer mailbox record");
+  }
+  if (!accepts_data_loss_ || record_.takeover_epoch() == reservation_.get_epoch()) {
+    Status complete =
+        update_missing_commit(node_, record_, {make_shelf_receipt(shelf_index, state)});
+    if (!complete) return complete;
   }
   if (can_vote(shelf_index, state)) reservation_.grant_vote(shelf_index);
   return {};

@@ -1,6 +1,7 @@
 #include "ha/mirror/mirror_receiver.h"
 
 #include "base/test_hooks.h"
+#include "ha/recovery/missing_commit.h"
 #include "journal/position_encoding.h"
 
 namespace pairstore {
@@ -66,7 +67,8 @@ Status MirrorReceiver::check_start(const proto::MailboxRecord& record) const {
   return {};
 }
 
-Status MirrorReceiver::accept() {
+Status MirrorReceiver::accept(const proto::MailboxRecord& record) {
+  record_ = record;
   if (start_.is_continuation()) {
     start_receiving();
     return {};
@@ -203,6 +205,7 @@ Status MirrorReceiver::handle_append(FrameType type, ByteSpan body) {
   if (append->committed > replica_.committed && ring.contains(append->committed)) {
     replica_.committed = append->committed;
   }
+  record_commit(node_, record_, replica_.committed);
   measure_checkpoint(has_checkpoint_ended);
   replica_.journal.prefault_ahead_of_head();
   check_id_ = append->check_id;

@@ -24,7 +24,7 @@ class MirrorReceiver {
   [[nodiscard]] Status check_start(const proto::MailboxRecord& record) const;
   // Starts to change the replica. Requires check_start(), and that no other receiver is accepted.
   // A large checkpoint is loaded in the background, where a failure closes the connection.
-  Status accept();
+  Status accept(const proto::MailboxRecord& record);
   void refuse(const Error& error);
 
  private:
@@ -48,8 +48,9 @@ class MirrorReceiver {
   Callback<> on_change_;
   std::unique_ptr<Timer> acknowledgement_timer_;
   proto::MirrorStart start_;
-  Bytes metadata_;          // Until accept().
-  bool has_start_ = false;  // start_ has arrived, with all of its metadata.
+  proto::MailboxRecord record_;  // As of accept().
+  Bytes metadata_;               // Until accept().
+  bool has_start_ = false;       // start_ has arrived, with all of its metadata.
   bool is_closed_ = false;
   std::optional<TimePoint> checkpoint_start_time_;
   bool has_seen_checkpoint_end_ = false;

@@ -1,6 +1,7 @@
 #include "ha/mirror/replicator.h"
 
 #include "base/test_hooks.h"
+#include "ha/recovery/missing_commit.h"
 #include "journal/position_encoding.h"
 
 namespace pairstore {
@@ -385,6 +386,7 @@ void Replicator::advance_commit() {
     flushed_positions_.pop_front();
   }
   node_.replica.journal.set_acknowledged_position(std::max(committed, inherited_position_));
+  record_commit(node_, mailbox_.get_record(), committed);
   if (kHasTestHooks) report_committed_requests(node_, previous_lsn, committed.lsn);
   callbacks_.on_progress();
 }

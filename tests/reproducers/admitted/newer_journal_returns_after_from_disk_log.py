@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A pool stops serving once a node shows an acknowledged write that it lacks.
 
 Without journal.sync, both controllers crash after a write, and the owner's journal is restored from

@@ -1,0 +1,180 @@
+// A node returns with a commit that the served history lacks.
+#include <gmock/gmock.h>
+
+#include "base/test_hooks.h"
+#include "simulation/simulator/stored_records.h"
+
+namespace pairstore::simulation {
+namespace {
+
+using std::chrono_literals::operator""s;
+
+// The parameter is journal.sync. The backup has a block of 1s.
+class MissingCommitTest : public testing::TestWithParam<bool> {
+ public:
+  MissingCommitTest() {
+    EXPECT_TRUE(cluster.wait_until_healthy());
+    volume_id = world.run_task(create_volume(client, "volume", kMiB)).value();
+    write_value(1);
+    world.run_for(1s);
+    for (size_t index = 0; index < kControllerCount; ++index) {
+      journal_backups.push_back(get_journal_storage(index).take_snapshot());
+    }
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      shelf_backups.push_back(cluster.get_shelf(index).get_storage().take_snapshot());
+    }
+  }
+
+  static ClusterOptions make_options() {
+    ClusterOptions options;
+    options.config.settings.checkpoint.interval = std::chrono::hours(1);
+    options.config.settings.giveback.automatic = false;
+    options.config.settings.journal.sync = GetParam();
+    return options;
+  }
+
+  Storage& get_journal_storage(size_t index) {
+    return cluster.get_controller(index).get_machine().get_storage();
+  }
+
+  void write_value(uint8_t value) {
+    EXPECT_TRUE(
+        world.run_task(write_volume(client, volume_id, 0, Bytes(kBlockSize, std::byte{value}))));
+  }
+
+  void kill_controllers() {
+    for (size_t index = 0; index < kControllerCount; ++index) cluster.get_controller(index).kill();
+  }
+
+  void restore_journal(size_t index) {
+    get_journal_storage(index).restore_snapshot(journal_backups[index]);
+  }
+
+  void restore_shelf(size_t index) {
+    cluster.get_shelf(index).kill();
+    cluster.get_shelf(index).get_storage().restore_snapshot(shelf_backups[index]);
+    cluster.get_shelf(index).start();
+  }
+
+  void restart_owner(size_t index) {
+    cluster.get_controller(index).kill();
+    cluster.get_controller(index).start();
+    EXPECT_TRUE(cluster.poll_until([&] { return cluster.find_owner() == index; }));
+  }
+
+  void expect_offline_pool(size_t owner_index, const std::string& node_name) {
+    const uint64_t& resync_count = get_test_hooks().probe_counts["mirror.resync_accepted"] = 0;
+    world.run_for(10s);
+    EXPECT_EQ(cluster.find_owner(), std::nullopt);
+    EXPECT_THAT(cluster.get_controller(owner_index).get_status().takeover_obstacle(),
+                testing::HasSubstr("the pool lacks a committed write: " + node_name));
+    EXPECT_EQ(resync_count, 0);
+  }
+
+  void expect_recovery_by_command(size_t owner_index) {
+    EXPECT_TRUE(world.run_task(cluster.accept_data_loss(owner_index)));
+    cluster.get_controller(1 - owner_index).start();
+    EXPECT_TRUE(cluster.wait_until_healthy());
+    EXPECT_TRUE(world.run_task(cluster.hand_over(owner_index)));
+    EXPECT_TRUE(cluster.wait_until_healthy());
+    EXPECT_EQ(read_newest_record(cluster).data_generation(), 1);
+  }
+
+  SimulatedCluster cluster{make_options()};
+  World& world = cluster.get_world();
+  PoolClient& client = cluster.add_client("host");
+  VolumeId volume_id = 0;
+  std::vector<StorageSnapshot> journal_backups;
+  std::vector<StorageSnapshot> shelf_backups;
+};
+
+class RestoredJournalTest : public MissingCommitTest {
+ public:
+  void check_restored_journal(size_t index) {
+    SimulatedController& other = cluster.get_controller(1 - index);
+    write_value(2);
+    kill_controllers();
+    restore_journal(index);
+    ASSERT_TRUE(cluster.start_without_partner(index));
+    ASSERT_EQ(cluster.find_owner(), index);
+    restart_owner(index);
+    other.start();
+    expect_offline_pool(index, other.get_name());
+    // The evidence outlasts both processes.
+    kill_controllers();
+    cluster.get_controller(index).start();
+    EXPECT_FALSE(world.run_task(cluster.take_over_from_disk_log(index)));
+    expect_offline_pool(index, other.get_name());
+    expect_recovery_by_command(index);
+  }
+};
+
+TEST_P(RestoredJournalTest, TheMirrorStopsARestoredOwner) { check_restored_journal(0); }
+TEST_P(RestoredJournalTest, TheFormerOwnerStopsARestoredMirror) { check_restored_journal(1); }
+
+class RestoredNodesTest : public MissingCommitTest {
+ public:
+  void check_restored_nodes(size_t lost_handover_count, size_t restart_count) {
+    for (size_t index = 0; index < lost_handover_count; ++index) {
+      ASSERT_TRUE(world.run_task(cluster.hand_over(index % kControllerCount)));
+      ASSERT_TRUE(cluster.wait_until_healthy());
+    }
+    write_value(2);
+    world.run_for(1s);
+    kill_controllers();
+    restore_journal(0);
+    for (size_t index = 0; index < kShelfCount; ++index) restore_shelf(index);
+    ASSERT_TRUE(cluster.start_without_partner(0));
+    for (size_t index = 0; index < restart_count; ++index) {
+      const std::string name = fmt::format("later{}", index);
+      ASSERT_TRUE(world.run_task(create_volume(cluster.add_client(name), name, kMiB)));
+      restart_owner(0);
+    }
+    ASSERT_EQ(cluster.find_owner(), 0);
+    cluster.get_controller(1).start();
+    expect_offline_pool(0, cluster.get_controller(1).get_name());
+    expect_recovery_by_command(0);
+  }
+};
+
+TEST_P(RestoredNodesTest, ThePartnerHasALaterRecordOfAnEndedEpoch) { check_restored_nodes(0, 2); }
+TEST_P(RestoredNodesTest, ThePartnerHasAHigherEpoch) { check_restored_nodes(6, 0); }
+TEST_P(RestoredNodesTest, BothHistoriesHaveTheEpoch) { check_restored_nodes(2, 4); }
+
+TEST_P(RestoredNodesTest, OnlyAShelfHasTheCommit) {
+  write_value(2);
+  world.run_for(1s);
+  kill_controllers();
+  cluster.get_shelf(2).kill();
+  for (const size_t index : {0, 1}) {
+    restore_journal(index);
+    restore_shelf(index);
+    cluster.get_controller(index).start();
+  }
+  ASSERT_TRUE(cluster.poll_until([&] { return cluster.find_owner() == 0; }));
+  world.run_for(5s);
+  cluster.get_shelf(2).start();
+  expect_offline_pool(0, cluster.get_shelf(2).get_name());
+  EXPECT_EQ(read_stored_record(cluster.get_shelf(2)).epoch(), 1);
+  expect_recovery_by_command(0);
+}
+
+TEST_P(RestoredNodesTest, OneOldNodeStopsNothing) {
+  ASSERT_TRUE(world.run_task(cluster.hand_over(0)));
+  write_value(2);
+  const Epoch epoch = read_newest_record(cluster).epoch();
+  cluster.get_controller(0).kill();
+  restore_journal(0);
+  cluster.get_controller(0).start();
+  world.run_for(5s);
+  restore_shelf(1);
+  world.run_for(5s);
+  EXPECT_TRUE(cluster.wait_until_healthy());
+  EXPECT_EQ(read_newest_record(cluster).epoch(), epoch);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sync, RestoredJournalTest, testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(Sync, RestoredNodesTest, testing::Bool());
+
+}  // namespace
+}  // namespace pairstore::simulation
