@@ -20,12 +20,16 @@ std::string describe_known_loss(const JournalRing& ring, const JournalPosition& 
 }  // namespace
 
 std::string describe_data_loss(std::string_view pool_name, const JournalRing& ring,
-                               const JournalPosition& committed) {
+                               const JournalPosition& committed, size_t lost_write_count) {
+  const std::string lost_writes =
+      fmt::format("; the sectors of {} damaged writes fail with EIO until they are overwritten",
+                  lost_write_count);
   return fmt::format(
       "pool {} was rolled back to LSN {}: {} an unknown number of later acknowledged writes may be "
       "lost; hosts must attach again and verify their data; NVMe hosts get errors until "
-      "'pairstore volume map' is repeated",
-      pool_name, ring.get_head().lsn, describe_known_loss(ring, committed));
+      "'pairstore volume map' is repeated{}",
+      pool_name, ring.get_head().lsn, describe_known_loss(ring, committed),
+      lost_write_count > 0 ? lost_writes : "");
 }
 
 }  // namespace pairstore

@@ -8,6 +8,7 @@
 #include "ha/ownership_record.h"
 #include "ha/recovery/chain_merge.h"
 #include "ha/recovery/log_tail.h"
+#include "ha/recovery/record_evidence.h"
 #include "ha/recovery/record_splice.h"
 #include "journal/position_encoding.h"
 #include "runtime/condition.h"
@@ -188,6 +189,27 @@ Task<Status> repair_scanned_journal(const NodeContext& node, const proto::Mailbo
                             damaged_lsn, repaired_count - 1, node.get_partner_name());
   }
   co_return Status();
+}
+
+Task<bool> try_skip_damaged_write(const NodeContext& node, const proto::MailboxRecord& record) {
+  JournalRing& ring = node.replica.get_ring();
+  if (get_feature_level(record) < kFourthFeatureLevel || node.replica.is_indexed) co_return false;
+  const JournalCopy copy(ring);
+  const std::optional<RecordHeader> header = find_next_write_header(copy, ring.get_head());
+  const JournalPosition acknowledged = node.replica.journal.get_acknowledged_position();
+  if (!header ||
+      std::pair(header->epoch, header->lsn) > std::pair(acknowledged.epoch, acknowledged.lsn)) {
+    co_return false;
+  }
+  // The link of the next header confirms the length and the CRC in this one.
+  const JournalPosition end = get_record_end(*header, ring.get_head().offset);
+  const std::optional<RecordHeader> next = copy.find_header(end.offset);
+  if (!next || !is_successor(*next, end) || !ring.try_append_copy(make_lost_write(*header))) {
+    co_return false;
+  }
+  record_probe("recovery.skipped_damaged_write");
+  co_await scan_from_head(node.runtime, ring);
+  co_return true;
 }
 
 std::optional<JournalPosition> find_logged_position(const JournalRing& ring,

@@ -25,6 +25,10 @@ Status check_journal_reaches_checkpoint(const NodeContext& node,
 // acknowledged.
 Task<Status> repair_scanned_journal(const NodeContext& node, const proto::MailboxRecord& record);
 
+// For an accepted data loss. If the replica's ring ends at an acknowledged write with a damaged
+// payload, replaces that with a lost write, and extends the ring over the later records.
+Task<bool> try_skip_damaged_write(const NodeContext& node, const proto::MailboxRecord& record);
+
 // Returns the end of the last group that the records of the ring after record.committed() show to
 // have been durable on two log disks.
 std::optional<JournalPosition> find_logged_position(const JournalRing& ring,

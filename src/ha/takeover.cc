@@ -195,6 +195,23 @@ Task<Status> recover_journal(const NodeContext& node, Mailbox& mailbox,
   co_return check_journal_complete(node, adopted);
 }
 
+// While status, the result of step 4, is an accepted data loss at a damaged write, discards only
+// that write and repeats the step. Returns the number of discarded writes.
+Task<size_t> skip_damaged_writes(const NodeContext& node, Mailbox& mailbox,
+                                 const proto::MailboxRecord& adopted,
+                                 const TakeoverRequest& request, Status& status) {
+  size_t write_count = 0;
+  while (request.accept_data_loss && !status && status.error().code == ErrorCode::kDataLoss) {
+    const bool is_skipped = co_await try_skip_damaged_write(node, adopted);
+    if (!is_skipped) break;
+    ++write_count;
+    Status repeated = co_await recover_journal(node, mailbox, adopted, request);
+    if (repeated) break;  // status still reports the loss.
+    status = std::move(repeated);
+  }
+  co_return write_count;
+}
+
 // True after a handover: the former owner is running, and its journal is identical to this one.
 bool can_keep_mirror(const NodeContext& node, const proto::MailboxRecord& record) {
   const proto::PeerStatus* partner = node.partner.find_standby_status(record.epoch());
@@ -335,6 +352,8 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
 
   // Step 4: find the end of the journal, and make sure that nothing before it is missing.
   status = co_await recover_journal(node, mailbox, adopted, request);
+  const size_t lost_write_count =
+      co_await skip_damaged_writes(node, mailbox, adopted, request, status);
   if (!status && status.error().code != ErrorCode::kDataLoss) co_return forward_error(status);
   JournalPosition committed = decode_position(adopted.committed());
   if (const auto missing = find_unrecovered_commit(node, ownership, adopted); missing && status) {
@@ -359,7 +378,8 @@ Task<Result<TakeoverResult>> take_pool(const NodeContext& node, Standby& standby
   }
   TakeoverResult result;
   if (has_lost_data) {
-    result.data_loss = describe_data_loss(node.pool.get_pool().name, ring, committed);
+    result.data_loss =
+        describe_data_loss(node.pool.get_pool().name, ring, committed, lost_write_count);
   }
   trace.finish_phase("recover");
 

@@ -186,6 +186,14 @@ ChecksummedRange JournalRing::get_sector_range(uint64_t offset, size_t sector_co
   return {.offset = offset, .size = static_cast<uint32_t>(sector_count * kSectorSize), .crc = crc};
 }
 
+bool JournalRing::is_lost_sector(const ChecksummedRange& range) const {
+  const auto live =
+      std::ranges::upper_bound(live_records_, range.offset, {}, &LiveRecord::end_offset);
+  if (range.offset < tail_.offset || live == live_records_.end()) return false;
+  const auto record = read_record(tail_.lsn + 1 + static_cast<Lsn>(live - live_records_.begin()));
+  return record && record->header.is_lost_write() && range.crc == get_sector_crc(range.offset);
+}
+
 std::vector<ChecksummedRange> JournalRing::list_adjacent_headers(uint64_t offset) const {
   const auto live = std::ranges::upper_bound(live_records_, offset, {}, &LiveRecord::end_offset);
   if (offset < tail_.offset || live == live_records_.end()) return {};
@@ -210,6 +218,13 @@ bool JournalRing::can_follow_head(const RecordHeader& header) const {
 }
 
 uint32_t JournalRing::compute_and_store_crcs(const JournalRecord& record, uint32_t prefix_crc) {
+  // No sector of a lost write matches its checksum, so each reader reports it as damaged.
+  for (size_t start = 0;
+       record.header.is_lost_write() && start + kSectorSize <= record.payload.size();
+       start += kSectorSize) {
+    get_sector_crc(record.payload_offset + start) =
+        ~compute_crc32c(record.payload.subspan(start, kSectorSize));
+  }
   if (!record.header.has_sectors())
     return compute_record_crc(record.header, record.payload, prefix_crc);
   const SectorChecksum algorithm = record.header.get_sector_checksum();

@@ -98,6 +98,8 @@ class JournalRing {
   [[nodiscard]] bool verify_records(uint64_t begin_offset, uint64_t end_offset);
   // Returns the checksum that consecutive sectors of a live write had when it became live.
   [[nodiscard]] ChecksummedRange get_sector_range(uint64_t offset, size_t sector_count = 1) const;
+  // True if range is the result of get_sector_range() for one sector of a live lost write.
+  [[nodiscard]] bool is_lost_sector(const ChecksummedRange& range) const;
   // Returns the checksums of the headers, without their crc members, of the live record that
   // contains offset and of its successor in the same lap. Empty if no live record contains offset.
   [[nodiscard]] std::vector<ChecksummedRange> list_adjacent_headers(uint64_t offset) const;

@@ -13,4 +13,16 @@ uint32_t compute_record_crc(const RecordHeader& header, ByteSpan payload, uint32
   return compute_data_checksum(header.get_sector_checksum(), payload, prefix_crc);
 }
 
+Bytes make_lost_write(RecordHeader header) {
+  header.status = static_cast<ErrorCode>(kLostWriteStatus);
+  Bytes record(get_record_size(header.length), std::byte{0});
+  copy_into(record, view_struct_bytes(header));
+  const MutableByteSpan payload = std::span(record).subspan(sizeof(header));
+  // XORing the first word of the last sector is equivalent to XORing the CRC of all before it.
+  const uint32_t correction = compute_prefix_difference(
+      compute_record_crc(header, payload, compute_prefix_crc(header)) ^ header.crc);
+  copy_into(payload.last(kSectorSize), view_struct_bytes(correction));
+  return record;
+}
+
 }  // namespace pairstore

@@ -33,6 +33,9 @@ constexpr SectorChecksum select_sector_checksum(FeatureLevel level) {
   return level >= kFourthFeatureLevel ? SectorChecksum::kXxh3 : SectorChecksum::kCrc32c;
 }
 
+// The status of a write whose data an accepted data loss has discarded. Needs feature level 4.
+inline constexpr uint8_t kLostWriteStatus = 2;
+
 struct RecordHeader {
   // CRC32C of the rest of the header, continued over the payload with get_sector_checksum(). It
   // omits the payload of kPadding.
@@ -50,8 +53,11 @@ struct RecordHeader {
   RecordType type;
   ErrorCode status;  // A write has no status, and stores its SectorChecksum here.
 
+  [[nodiscard]] bool is_lost_write() const {
+    return type == RecordType::kWrite && std::to_underlying(status) == kLostWriteStatus;
+  }
   [[nodiscard]] bool has_sectors() const {
-    return type == RecordType::kWrite && length % kSectorSize == 0;
+    return type == RecordType::kWrite && length % kSectorSize == 0 && !is_lost_write();
   }
   [[nodiscard]] SectorChecksum get_sector_checksum() const {
     return has_sectors() && std::to_underlying(status) == std::to_underlying(SectorChecksum::kXxh3)
@@ -88,6 +94,10 @@ static_assert(FixedLayout<JournalPosition> && sizeof(JournalPosition) == 32);
 // Returns the CRC of the part of the header that the record's CRC covers.
 uint32_t compute_prefix_crc(const RecordHeader& header);
 uint32_t compute_record_crc(const RecordHeader& header, ByteSpan payload, uint32_t prefix_crc);
+
+// Returns an intact record that replaces the write of header, which has sectors, with a lost write.
+// It has the same CRC, so the later records still link to it.
+Bytes make_lost_write(RecordHeader header);
 
 // True if header links to the record that ends at position. Does not verify header.crc.
 inline bool is_successor(const RecordHeader& header, const JournalPosition& position) {

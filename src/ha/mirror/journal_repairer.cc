@@ -73,6 +73,13 @@ JournalRepairer::Attempt JournalRepairer::make_attempt(
 }
 
 Task<> JournalRepairer::run_attempt(Attempt& attempt) {
+  for (const ChecksummedRange& range : std::exchange(attempt.ranges, {})) {
+    if (owner_ && ring_.is_lost_sector(range)) {
+      report_lost_range(range);
+    } else {
+      attempt.ranges.push_back(range);
+    }
+  }
   // The damage can be transient, or limited to the copy that a reader has made.
   restore_ranges(attempt, attempt.offset,
                  ring_.get_contiguous_bytes(attempt.offset, attempt.end_offset), "a second read");
@@ -193,6 +200,10 @@ void JournalRepairer::handle_failed_repair(const ChecksummedRange& range, bool w
         range.offset, node_.get_partner_name());
     return;
   }
+  report_lost_range(range);
+}
+
+void JournalRepairer::report_lost_range(const ChecksummedRange& range) {
   const auto error =
       make_error(ErrorCode::kIoError, "every copy of journal offset {} is damaged", range.offset);
   if (lost_offsets_.insert(range.offset).second) {

@@ -47,6 +47,8 @@ class JournalRepairer {
   Task<> run_attempt(Attempt& attempt);
   Task<> repair_from_partner(Attempt& attempt);
   Task<> repair_from_log_disk(Attempt& attempt, size_t shelf_index);
+  // Requires owner_.
+  void report_lost_range(const ChecksummedRange& range);
   void finish_read(Attempt& attempt, bool has_succeeded);
   [[nodiscard]] bool has_record_of_range(uint64_t copy_offset, ByteSpan copy,
                                          const ChecksummedRange& range) const;

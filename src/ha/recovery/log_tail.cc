@@ -5,7 +5,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <climits>
 
 #include "base/test_hooks.h"
 #include "ha/mirror/disk_log_writer.h"
@@ -95,23 +94,6 @@ bool is_group_end(const RecordHeader& header, uint64_t end_offset, const TailBou
          header.epoch >= bounds.takeover_epoch && end_offset % bounds.capacity != 0;
 }
 
-// True if the successor of head is wrong in one bit of its header. A torn write lacks sectors.
-bool has_flipped_bit(const JournalCopy& copy, const TailBounds& bounds) {
-  const JournalPosition& head = bounds.head;
-  const std::optional<RecordHeader> header = copy.find_header(head.offset);
-  if (!header) return false;
-  for (size_t bit = 0; bit < sizeof(RecordHeader) * CHAR_BIT; ++bit) {
-    auto bytes = std::bit_cast<std::array<std::byte, sizeof(RecordHeader)>>(*header);
-    bytes[bit / CHAR_BIT] ^= std::byte{1} << (bit % CHAR_BIT);
-    const auto corrected = std::bit_cast<RecordHeader>(bytes);
-    if (is_successor(corrected, head) && corrected.epoch >= bounds.min_epoch &&
-        copy.compute_crc(corrected, head.offset) == corrected.crc) {
-      return true;
-    }
-  }
-  return false;
-}
-
 // Loads what is searched for a flipped bit, and the next header, whose LSN can be damaged.
 Task<> load_next_record(JournalCopy& copy, JournalPosition head) {
   co_await copy.load_bytes(head.offset, head.offset + sizeof(RecordHeader));
@@ -150,7 +132,7 @@ Task<LogTail> scan_log_tail(JournalCopy& copy, const TailBounds& bounds) {
       tail.durable_offset = std::max(tail.durable_offset, header->get_durable_offset());
     }
   }
-  tail.has_flipped_bit = has_flipped_bit(copy, bounds);
+  tail.has_flipped_bit = has_flipped_bit(copy, bounds.head, bounds.min_epoch);
   tail.has_later_records = tail.has_later_records || tail.has_flipped_bit;
   // The last owner's first record replaces any record of an earlier epoch after required.
   const uint64_t first_offset =

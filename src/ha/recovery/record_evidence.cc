@@ -1,5 +1,7 @@
 #include "ha/recovery/record_evidence.h"
 
+#include <climits>
+
 #include "base/sector_checksum.h"
 #include "protocol/host_protocol.h"
 #include "runtime/condition.h"
@@ -38,6 +40,31 @@ Task<bool> is_host_data_header(JournalCopy& copy, RecordHeader header, uint64_t 
     is_genuine = co_await is_genuine_header(copy, header, offset);
   }
   co_return !is_genuine;
+}
+
+bool has_flipped_bit(const JournalCopy& copy, const JournalPosition& head, Epoch min_epoch) {
+  const std::optional<RecordHeader> header = copy.find_header(head.offset);
+  if (!header) return false;
+  for (size_t bit = 0; bit < sizeof(RecordHeader) * CHAR_BIT; ++bit) {
+    auto bytes = std::bit_cast<std::array<std::byte, sizeof(RecordHeader)>>(*header);
+    bytes[bit / CHAR_BIT] ^= std::byte{1} << (bit % CHAR_BIT);
+    const auto corrected = std::bit_cast<RecordHeader>(bytes);
+    if (is_successor(corrected, head) && corrected.epoch >= min_epoch &&
+        copy.compute_crc(corrected, head.offset) == corrected.crc) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::optional<RecordHeader> find_next_write_header(const JournalCopy& copy,
+                                                   const JournalPosition& head) {
+  const std::optional<RecordHeader> header = copy.find_header(head.offset);
+  if (!header || !is_successor(*header, head) || !is_consistent_write_header(*header) ||
+      has_flipped_bit(copy, head, head.epoch)) {
+    return std::nullopt;
+  }
+  return header;
 }
 
 Task<bool> has_flipped_payload_bit(Clock& clock, const JournalCopy& copy, RecordHeader header,

@@ -11,6 +11,13 @@ namespace pairstore {
 Task<bool> is_host_data_header(JournalCopy& copy, RecordHeader header, uint64_t offset,
                                JournalPosition head);
 
+// True if the successor of head is wrong in one bit of its header. A torn write lacks sectors.
+bool has_flipped_bit(const JournalCopy& copy, const JournalPosition& head, Epoch min_epoch);
+
+// Returns the header after head if it is that of a write, and shows no damage.
+std::optional<RecordHeader> find_next_write_header(const JournalCopy& copy,
+                                                   const JournalPosition& head);
+
 // True if the record of header at offset would match its checksum after one bit of its payload in
 // copy is flipped. Considers only the bytes that are loaded.
 Task<bool> has_flipped_payload_bit(Clock& clock, const JournalCopy& copy, RecordHeader header,

@@ -8,7 +8,8 @@ namespace pairstore {
 
 Status RecordReplayer::replay_record(const JournalRecord& record) {
   const Status status = apply_record(record);
-  if (status) return {};
+  // No checksum has verified the header of a lost write, so it may name no valid range.
+  if (status || record.header.is_lost_write()) return {};
   record_probe("replay.record_refused");
   return make_error(ErrorCode::kFailedPrecondition,
                     "journal record {} of epoch {} cannot be applied: {}; run the release that "

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """If every copy of a journal sector is damaged, only that sector fails.
 
 With journal.sync off, one bit of a record changes in the owner's journal, and the partner is lost.

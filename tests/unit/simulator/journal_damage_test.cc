@@ -236,6 +236,42 @@ TEST_F(JournalDamageTest, StoppedControllersWithDifferentDamagedRecordsRecover) 
   EXPECT_EQ(read_data(), data);
 }
 
+TEST_F(JournalDamageTest, AnAcceptedLossKeepsTheWritesAfterADamagedOne) {
+  const Bytes later_data(kBlockSize, std::byte{0x5a});
+  ASSERT_TRUE(world.run_task(write_volume(client, volume_id, data.size(), later_data)));
+  owner.kill();
+  partner.kill();
+  damage_sector(kOwnerIndex);
+  owner.start();
+  world.run_for(3s);
+  // Keeps the lost write in the journal, so that the mirror receives it.
+  for (size_t index = 0; index < kShelfCount; ++index)
+    cluster.get_shelf(index).set_data_write_limit(kBlockSize);
+  ASSERT_TRUE(world.run_task(cluster.accept_data_loss(kOwnerIndex)));
+  PoolClient& reader = cluster.add_client("reader");
+  const auto expect_only_damaged_write_fails = [&] {
+    EXPECT_EQ(world.run_task(read_volume(reader, volume_id, data.size(), kBlockSize)), later_data);
+    for (uint64_t offset = 0; offset < data.size(); offset += kSectorSize) {
+      const auto sector = world.run_task(read_volume(reader, volume_id, offset, kSectorSize));
+      EXPECT_EQ(sector ? ErrorCode::kOk : sector.error().code, ErrorCode::kIoError) << offset;
+    }
+  };
+  expect_only_damaged_write_fails();
+  partner.start();
+  ASSERT_TRUE(cluster.poll_until([this] {
+    return owner.get_status().record().mirror_state() == proto::MIRROR_STATE_IN_SYNC;
+  }));
+  ASSERT_GT(partner.get_status().journal_used_bytes(), data.size());
+  owner.kill();
+  expect_only_damaged_write_fails();
+  for (size_t index = 0; index < kShelfCount; ++index)
+    cluster.get_shelf(index).set_data_write_limit(0);
+  ASSERT_TRUE(wait_until_journal_is_empty(partner));
+  expect_only_damaged_write_fails();
+  ASSERT_TRUE(world.run_task(write_volume(reader, volume_id, 0, data)));
+  EXPECT_EQ(world.run_task(read_volume(reader, volume_id, 0, data.size())), data);
+}
+
 TEST_F(JournalDamageTest, DamageToAnInheritedUnacknowledgedRecordIsNoGap) {
   const Bytes unmirrored_data(kBlockSize, std::byte{0x5a});
   partner.get_process().freeze();
