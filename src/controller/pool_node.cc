@@ -82,6 +82,7 @@ class Services {
   }
 
   StoreWorker& get_store_worker() { return store_worker_; }
+  void record_final_commit() { coordinator_.record_final_commit(); }
   PartnerMonitor& get_partner() { return coordinator_.get_partner(); }
 
   Status listen_for_nvme() { return nvme_target_.listen(); }
@@ -196,6 +197,7 @@ class ControllerPoolNode final : public PoolNode {
   [[nodiscard]] proto::PoolStatus get_status() const override { return services_->get_status(); }
 
   Status shut_down() override {
+    if (services_) services_->record_final_commit();
     services_.reset();
     return journal_.close();
   }

@@ -67,6 +67,13 @@ void Coordinator::add_mirror_connection(std::unique_ptr<Connection> connection) 
   standby_.add_mirror_connection(std::move(connection));
 }
 
+void Coordinator::record_final_commit() {
+  // The shelves' sessions show that this owner was not reverted with its memory.
+  if (!has_shelf_majority()) return;
+  replica_.journal.set_receipt(ReceiptSlot::kFinalCommit,
+                               {.epoch = ownership_->get_epoch(), .lsn = replica_.committed.lsn});
+}
+
 Task<> Coordinator::run_roles() {
   while (true) {
     const TakeoverRequest request = co_await stand_by();
@@ -222,6 +229,9 @@ proto::PeerStatus Coordinator::get_peer_status() const {
   *status.mutable_health() = health_.describe_health();
   status.set_pool_uuid(replica_.journal.get_pool_uuid().to_bytes());
   *status.mutable_shelf_versions() = encode_shelf_versions(replica_.journal.get_shelf_versions());
+  status.set_journal_id(replica_.journal.get_journal_id());
+  *status.mutable_acknowledged_position() =
+      encode_position(replica_.journal.get_acknowledged_position());
   add_commit_receipts(node_, get_record(), status);
   if (ownership_) {
     status.set_do_all_hosts_reach_partner(hosts_.get_paths().list_hosts_without_partner().empty());

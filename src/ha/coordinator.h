@@ -39,6 +39,8 @@ class Coordinator {
   }
   void add_mirror_connection(std::unique_ptr<Connection> connection);
   [[nodiscard]] JournalReadService& get_journal_reads() { return journal_reads_; }
+  // Call directly before the destruction, at an orderly stop.
+  void record_final_commit();
 
   // Operator requests. See admin.proto.
   [[nodiscard]] proto::PoolStatus get_status() const;

@@ -7,6 +7,7 @@
 #include "ha/mirror/mirror_protocol.h"
 #include "ha/ownership_record.h"
 #include "ha/recovery/chain_merge.h"
+#include "ha/recovery/journal_confirmation.h"
 #include "ha/recovery/log_tail.h"
 #include "ha/recovery/record_evidence.h"
 #include "ha/recovery/record_splice.h"
@@ -294,6 +295,10 @@ Task<Result<JournalPosition>> merge_selected_copies(const NodeContext& node,
 
   if (!ring.contains(log_start)) record_probe("recovery.gap_before_disk_log");
   const bool is_journal_current = has_current_id && has_acknowledged_records(node);
+  if (is_journal_current && ring.contains(committed)) {
+    const bool is_confirmed = co_await confirm_journal_without_log(node, reservation, record);
+    if (is_confirmed) co_return committed;
+  }
   if (const Status status = check_log_majority(record, log_disks); !status) {
     // A current journal needs one original log disk, if the mailbox excludes the third.
     if (!is_journal_current || status.error().code != ErrorCode::kDataLoss) {

@@ -34,6 +34,13 @@ inline bool is_in_sync(const proto::MailboxRecord& record) {
   return record.mirror_state() == proto::MIRROR_STATE_IN_SYNC;
 }
 
+// Returns the ID that record has for the journal of the partner of controller_name.
+inline uint64_t get_other_journal_id(const proto::MailboxRecord& record,
+                                     const std::string& controller_name) {
+  return record.current_owner() == controller_name ? record.partner_journal_id()
+                                                   : record.owner_journal_id();
+}
+
 // The mailbox sets the result's epoch and version.
 proto::MailboxRecord make_ownership_record(const proto::MailboxRecord& adopted,
                                            const NewOwner& owner);

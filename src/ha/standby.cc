@@ -34,9 +34,7 @@ Status make_starting_error() {
 Result<proto::MailboxRecord> check_journal_controller(const NodeContext& node,
                                                       proto::MailboxRecord record) {
   const JournalRegion& journal = node.replica.journal;
-  const uint64_t partner_journal_id = record.current_owner() == node.get_name()
-                                          ? record.partner_journal_id()
-                                          : record.owner_journal_id();
+  const uint64_t partner_journal_id = get_other_journal_id(record, node.get_name());
   if (journal.has_controller_name() || journal.get_journal_id() != partner_journal_id) {
     return record;
   }

@@ -50,8 +50,10 @@ static_assert(FixedLayout<CommitReceipt> && sizeof(CommitReceipt) == 32);
 enum class ReceiptSlot : uint8_t {
   kLastCommit,     // The newest commit that this controller has made or mirrored.
   kMissingCommit,  // Of any node: a commit that the served history lacks.
+  kFinalCommit,    // The last committed LSN of an epoch that its owner's orderly stop has ended.
 };
-inline constexpr std::array kReceiptSlots{ReceiptSlot::kLastCommit, ReceiptSlot::kMissingCommit};
+inline constexpr std::array kReceiptSlots{ReceiptSlot::kLastCommit, ReceiptSlot::kMissingCommit,
+                                          ReceiptSlot::kFinalCommit};
 
 inline constexpr std::array<char, 8> kRegionMagic{'P', 'S', 'J', 'O', 'U', 'R', 'N', 'L'};
 

@@ -6,6 +6,7 @@
 #include "base/test_hooks.h"
 #include "ha/mailbox/mailbox_quorum.h"
 #include "ha/ownership_record.h"
+#include "ha/recovery/journal_confirmation.h"
 #include "ha/recovery/log_tail.h"
 #include "journal/position_encoding.h"
 #include "shelf/shelf_identity.h"
@@ -74,6 +75,8 @@ Task<Status> RevertDetector::verify_replica(std::bitset<kShelfCount> voters,
     }
   }
   if (!is_outdated && !covers_every_commit(record_, checked_shelves)) {
+    const bool is_confirmed = co_await confirm_journal_without_log(node_, reservation_, record_);
+    if (is_confirmed) co_return Status();
     Error error = make_unreadable_logs_error(node_, record_);
     if (has_late_shelf(voters)) error.code = ErrorCode::kUnavailable;
     if (!accept_data_loss) co_return std::unexpected(error);

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A pool whose journals and data are intact returns without --accept-data-loss.
 
 All nodes stop in order after a checkpoint. The log disks of two shelves are replaced with empty

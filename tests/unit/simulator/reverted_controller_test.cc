@@ -414,6 +414,63 @@ TEST(RevertedControllerTest, AReplacedLogDiskNeedsNoShelfThatWasDownBefore) {
   }
 }
 
+void replace_two_log_disks(SimulatedCluster& cluster) {
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    SimulatedShelf& shelf = cluster.get_shelf(index);
+    shelf.kill();
+    if (index != 1) shelf.get_storage().remove_file(shelf.get_disk_path("log"));  // 1 is the spare.
+    shelf.start();
+  }
+}
+
+void expect_service_without_loss(Timeline& timeline) {
+  timeline.world.run_for(10s);
+  ASSERT_TRUE(timeline.cluster.find_owner());
+  EXPECT_EQ(
+      timeline.world.run_task(read_volume(timeline.client, timeline.volume_id, 0, kBlockSize)),
+      make_block(1));
+  EXPECT_TRUE(
+      timeline.world.run_task(write_volume(timeline.client, timeline.volume_id, 0, make_block(2))));
+}
+
+TEST(RevertedControllerTest, ThePartnerRulesOutARevertBesideTwoReplacedLogDisks) {
+  for (const bool restarts : {false, true}) {
+    Timeline timeline({});
+    for (size_t index = 0; restarts && index < kControllerCount; ++index) {
+      timeline.cluster.get_controller(index).kill();
+      timeline.cluster.get_controller(index).start();
+    }
+    replace_two_log_disks(timeline.cluster);
+    expect_service_without_loss(timeline);
+  }
+}
+
+TEST(RevertedControllerTest, AnOrderlyStopRulesOutARevertBesideTwoReplacedLogDisks) {
+  Timeline timeline({.other = OtherController::kDownBeforeSnapshot});
+  timeline.cluster.get_controller(0).shut_down();
+  replace_two_log_disks(timeline.cluster);
+  for (const size_t index : {0, 1}) timeline.cluster.get_controller(index).start();
+  expect_service_without_loss(timeline);
+}
+
+TEST(RevertedControllerTest, AnOrderlyStopOfARestoredJournalRulesOutNothing) {
+  Timeline timeline({.other = OtherController::kDownBeforeSnapshot});
+  SimulatedController& owner = timeline.cluster.get_controller(0);
+  const StorageSnapshot backup = owner.get_machine().get_storage().take_snapshot();
+  ASSERT_TRUE(
+      timeline.world.run_task(write_volume(timeline.client, timeline.volume_id, 0, make_block(2))));
+  owner.kill();
+  owner.get_machine().get_storage().restore_snapshot(backup);
+  replace_two_log_disks(timeline.cluster);
+  timeline.other.start();
+  for (int count = 0; count < 2; ++count) {
+    owner.start();
+    timeline.world.run_for(10s);
+    EXPECT_EQ(timeline.cluster.find_owner(), std::nullopt);
+    owner.shut_down();
+  }
+}
+
 TEST(RevertedControllerTest, ThePoolStaysOfflineIfOnlyADeadControllerHasTheWrite) {
   for (const size_t controller_index : {0, 1}) {
     EXPECT_EQ(read_after_revert({.is_sync_enabled = false,
