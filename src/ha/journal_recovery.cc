@@ -285,8 +285,10 @@ Task<Result<JournalPosition>> merge_selected_copies(const NodeContext& node,
     co_await search_log_tails(log_disks, std::max(ring.get_head().offset, committed.offset));
   }
   Status merged = co_await merge_copies(node, record, copies, targets, required_index);
-  while (merged && !is_mutation_enabled("log-record-merge") &&
-         try_append_spliced_record(copies, ring)) {
+  while (merged && !is_mutation_enabled("log-record-merge")) {
+    const Result<bool> is_appended = co_await try_append_spliced_record(node.runtime, copies, ring);
+    if (!is_appended) co_return forward_error(is_appended);
+    if (!*is_appended) break;
     record_probe("recovery.spliced_record");
     merged = co_await merge_copies(node, record, copies, targets, required_index);
   }

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "ha/recovery/chain_merge.h"
+#include "runtime/condition.h"
+
 namespace pairstore {
 namespace {
 
@@ -31,24 +34,47 @@ std::vector<RecordPart> list_differing_parts(ByteSpan first, ByteSpan second,
   }
 }
 
-bool try_append_combination(ByteSpan first, ByteSpan second, JournalRing& ring) {
-  const std::vector<RecordPart> parts = list_differing_parts(first, second, ring.get_head().offset);
+// Returns the bytes that the CRC covers, or none unless record is an intact successor of head.
+ByteSpan get_verified_bytes(ByteSpan record, const JournalPosition& head) {
+  ByteSpan payload = record;
+  const std::optional<RecordHeader> header = consume_struct<RecordHeader>(payload);
+  if (!header || !is_successor(*header, head) ||
+      record.size() != get_record_size(header->get_payload_size())) {
+    return {};
+  }
+  payload = payload.first(header->type == RecordType::kPadding ? 0 : header->get_payload_size());
+  if (compute_record_crc(*header, payload, compute_prefix_crc(*header)) != header->crc) return {};
+  return record.first(sizeof(RecordHeader) + payload.size());
+}
+
+// Adds the combinations that are intact successors of head to matches, without duplicates, until
+// that has two.
+void add_matching_combinations(ByteSpan first, ByteSpan second, const JournalPosition& head,
+                               std::vector<Bytes>& matches) {
+  const std::vector<RecordPart> parts = list_differing_parts(first, second, head.offset);
   Bytes record = copy_bytes(first);
-  for (size_t second_mask = 1; second_mask < size_t{1} << parts.size(); ++second_mask) {
+  for (size_t second_mask = 1; second_mask < size_t{1} << parts.size() && matches.size() < 2;
+       ++second_mask) {
     for (size_t index = 0; index < parts.size(); ++index) {
       const auto [start, size] = parts[index];
       const ByteSpan source = ((second_mask >> index) & 1U) != 0 ? second : first;
       copy_into(std::span(record).subspan(start, size), source.subspan(start, size));
     }
-    if (ring.try_append_copy(record)) return true;
+    const ByteSpan verified = get_verified_bytes(record, head);
+    if (!verified.empty() &&
+        (matches.empty() ||
+         !std::ranges::equal(verified, get_verified_bytes(matches.front(), head)))) {
+      matches.push_back(record);
+    }
   }
-  return false;
 }
 
 }  // namespace
 
-bool try_append_spliced_record(std::span<JournalCopy* const> copies, JournalRing& ring) {
+Task<Result<bool>> try_append_spliced_record(Clock& clock, std::span<JournalCopy* const> copies,
+                                             JournalRing& ring) {
   const JournalPosition head = ring.get_head();
+  std::vector<Bytes> matches;
   for (const JournalCopy* first : copies) {
     const std::optional<RecordHeader> header = first->find_header(head.offset);
     if (!header || !is_successor(*header, head)) continue;
@@ -57,10 +83,18 @@ bool try_append_spliced_record(std::span<JournalCopy* const> copies, JournalRing
     if (!first_bytes) continue;
     for (const JournalCopy* second : copies) {
       const std::optional<ByteSpan> second_bytes = second->find_bytes(head.offset, size);
-      if (second_bytes && try_append_combination(*first_bytes, *second_bytes, ring)) return true;
+      if (second_bytes) add_matching_combinations(*first_bytes, *second_bytes, head, matches);
+      if (size << kMaxPartCount >= kScanBytesPerYield) co_await yield_to_event_loop(clock);
     }
   }
-  return false;
+  if (matches.size() > 1) {
+    co_return make_error(ErrorCode::kDataLoss,
+                         "the disk log is damaged at LSN {}, and several combinations of its "
+                         "copies match the checksum; start both controllers and every shelf, or "
+                         "run `pairstore takeover` with --accept-data-loss",
+                         head.lsn + 1);
+  }
+  co_return !matches.empty() && ring.try_append_copy(matches.front());
 }
 
 }  // namespace pairstore
