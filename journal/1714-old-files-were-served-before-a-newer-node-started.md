@@ -7,14 +7,12 @@ shelves of another installation served wrong data, and went on doing so after th
 
 **Fix.** It waits without a limit unless two shelves have had a heartbeat since they started, which only a controller that passed
 this check sends. `takeover --from-disk-log` ends the wait. `--accept-data-loss` was tried as the way out first, but it would also
-have accepted a real gap that nobody had been told about. Stopping at later evidence is not built: epochs repeat after a restore,
-and a returning partner merges the new history's versions before it could compare them, so that needs a durable marker on both
-sides.
+have accepted a real gap that nobody had been told about. [2100](2100-a-newer-node-was-overwritten.md) stops the pool at later evidence.
 
 **Test.** `tests/reproducers/admitted/restored_nodes_start_before_current_controller.py`,
 `tests/reproducers/admitted/restored_shelf_forms_majority_with_stale_shelf.py`,
 `tests/reproducers/admitted/foreign_shelves_are_served_without_cluster_uuid.py` and `PowerLossTest.OneControllerWaitsForTheOther`.
-`tests/reproducers/admitted/newer_journal_returns_after_from_disk_log.py` shows what is left. Tests that recovered with one
+Tests that recovered with one
 controller now issue the command, and keep their checks of the data.
 
 **Cost.** After a site's power loss, a pair whose second controller or pair link does not return needs a command.

@@ -24,4 +24,4 @@ dispatcher, Debian's XXH3 took 150 ns. The portable build's library has no dispa
 The search of a 256 KiB record computes 2 million hashes per copy, and yields to the event loop.
 
 **Not fixed.** Data written below level 4 keeps its CRC32C until it is overwritten, and so does all data of a pair with an older controller.
-Each of the up to 255 splices of two damaged copies still matches wrongly with a probability of 2^-32, whatever the data. The record header has no room for a wider checksum.
+[2103](2103-the-first-matching-splice-was-adopted.md) covers the splices of two damaged copies.

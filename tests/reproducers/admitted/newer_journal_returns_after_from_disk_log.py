@@ -7,18 +7,34 @@ the advice of `status`. The partner then returns with the write, and the resync 
 --control leaves the restore out.
 """
 
+import functools
 import time
 
 from known_case_support import (BLOCK_SIZE, CONTROLLERS, IS_CONTROL, OWNER, PARTNER, VOLUME,
-                                check_acknowledged_write, restore_journal, run_script,
-                                start_cluster, write_and_pause_nodes)
+                                check_acknowledged_write, get_pool, read_volume, restore_journal,
+                                run_script, start_cluster, write_and_pause_nodes)
 
 from harness.cluster import WATCHDOGS
 
 OLD_DATA, NEW_DATA = b"o" * BLOCK_SIZE, b"n" * BLOCK_SIZE
 
 
-def run_case():
+def wait_for_refusal_or_resync(cluster):
+    """Return True if the pool reports the missing write before its mirror is in sync."""
+    deadline = time.monotonic() + 20
+    while time.monotonic() < deadline:
+        pool = get_pool(cluster)
+        if pool["state"] == "offline" and "lacks a committed write" in pool["reason"]:
+            return True
+        if pool["state"] == "online" and pool["mirror_state"] == "in_sync":
+            return False
+        time.sleep(0.1)
+    raise TimeoutError(f"the pool is neither refused nor in sync: {pool}")
+
+
+def run_case(reports):
+    if reports:  # An earlier attempt has preceded the next mailbox record.
+        return False, reports[0]
     with start_cluster({"journal.sync": "false"}) as cluster:
         cluster.create_volume(VOLUME)
         write_and_pause_nodes(cluster, OLD_DATA, NEW_DATA, (*CONTROLLERS, *WATCHDOGS))
@@ -28,8 +44,13 @@ def run_case():
         cluster.run_dev("start", OWNER, WATCHDOGS[0])
         cluster.run("takeover", PARTNER, "--from-disk-log", expected_status=None)
         cluster.run_dev("start", PARTNER, WATCHDOGS[1])
-        time.sleep(3)
-        return check_acknowledged_write(cluster, NEW_DATA)
+        if not wait_for_refusal_or_resync(cluster):
+            return check_acknowledged_write(cluster, NEW_DATA)
+        report = cluster.run("takeover", OWNER, "--accept-data-loss").stdout
+        cluster.wait_for_pools(OWNER, state="online", mirror_state="in_sync")
+        reports.append(report)
+        is_readable = read_volume(cluster, BLOCK_SIZE) == OLD_DATA
+        return IS_CONTROL or not is_readable or "rolled back" not in report, report
 
 
-run_script(run_case, attempt_count=3)
+run_script(functools.partial(run_case, []), attempt_count=3)
