@@ -257,6 +257,22 @@ bool has_partner_restarted(const NodeContext& node) {
          !partner->is_journal_indexed();
 }
 
+// Repeats merge_copies() after each record that a splice rebuilds.
+Task<Status> merge_and_splice_copies(const NodeContext& node, const proto::MailboxRecord& record,
+                                     std::span<JournalCopy* const> copies,
+                                     std::vector<JournalPosition> targets, size_t required_index) {
+  Status merged = co_await merge_copies(node, record, copies, targets, required_index);
+  while (merged && !is_mutation_enabled("log-record-merge")) {
+    const Result<bool> is_appended =
+        co_await try_append_spliced_record(node.runtime, copies, node.replica.get_ring());
+    if (!is_appended) co_return forward_error(is_appended);
+    if (!*is_appended) break;
+    record_probe("recovery.spliced_record");
+    merged = co_await merge_copies(node, record, copies, targets, required_index);
+  }
+  co_return merged;
+}
+
 Task<Result<JournalPosition>> merge_selected_copies(const NodeContext& node,
                                                     ShelfReservation& reservation,
                                                     const proto::MailboxRecord& record,
@@ -284,20 +300,14 @@ Task<Result<JournalPosition>> merge_selected_copies(const NodeContext& node,
   if (!has_current_id) {
     co_await search_log_tails(log_disks, std::max(ring.get_head().offset, committed.offset));
   }
-  Status merged = co_await merge_copies(node, record, copies, targets, required_index);
-  while (merged && !is_mutation_enabled("log-record-merge")) {
-    const Result<bool> is_appended = co_await try_append_spliced_record(node.runtime, copies, ring);
-    if (!is_appended) co_return forward_error(is_appended);
-    if (!*is_appended) break;
-    record_probe("recovery.spliced_record");
-    merged = co_await merge_copies(node, record, copies, targets, required_index);
-  }
+  const Status merged =
+      co_await merge_and_splice_copies(node, record, copies, targets, required_index);
   if (!merged) co_return forward_error(merged);
   record_adopted_parts(ring, record, start);
 
   if (!ring.contains(log_start)) record_probe("recovery.gap_before_disk_log");
   const bool is_journal_current = has_current_id && has_acknowledged_records(node);
-  if (is_journal_current && ring.contains(committed)) {
+  if (is_journal_current) {
     const bool is_confirmed = co_await confirm_journal_without_log(node, reservation, record);
     if (is_confirmed) co_return committed;
   }

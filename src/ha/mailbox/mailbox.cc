@@ -20,6 +20,12 @@ bool is_same_shelf_session(const std::optional<proto::ShelfState>& first,
   return first && second && first->session_token() == second->session_token();
 }
 
+// No voter's record may be overwritten if it is the only evidence of a commit.
+Status check_shelf_receipts(const NodeContext& node, const proto::MailboxRecord& record,
+                            const ShelfStates& states) {
+  return update_missing_commit(node, record, list_shelf_receipts(states));
+}
+
 }  // namespace
 
 uint64_t get_majority_value(std::array<uint64_t, kShelfCount> values) {
@@ -75,15 +81,9 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch, bool accept_data_loss) 
 
   if (Status created = node_.check_pool_created(quorum->record); !created) co_return created;
 
-  // No voter's record may be overwritten if it is the only evidence of a commit.
   accepts_data_loss_ = accept_data_loss;
-  for (size_t index = 0; index < kShelfCount && !accept_data_loss; ++index) {
-    const std::optional<proto::ShelfState>& state = states[index];
-    if (!state) continue;
-    Status complete =
-        update_missing_commit(node_, quorum->record, {make_shelf_receipt(index, *state)});
-    if (!complete) co_return complete;
-  }
+  const Status complete = check_shelf_receipts(node_, quorum->record, states);
+  if (!complete && !accept_data_loss) co_return complete;
 
   record_ = std::move(quorum->record);
   if (record_.epoch() == 0) {

@@ -59,17 +59,22 @@ CommitReceipt make_shelf_receipt(size_t shelf_index, const proto::ShelfState& st
   return receipt.value_or(CommitReceipt());
 }
 
-CommitReceipts list_remote_receipts(const NodeContext& node, const ShelfStates& shelves) {
+CommitReceipts list_shelf_receipts(const ShelfStates& shelves) {
   CommitReceipts receipts;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    if (const auto& state = shelves[index]) receipts.push_back(make_shelf_receipt(index, *state));
+  }
+  return receipts;
+}
+
+CommitReceipts list_remote_receipts(const NodeContext& node, const ShelfStates& shelves) {
+  CommitReceipts receipts = list_shelf_receipts(shelves);
   const std::optional<proto::PeerStatus>& partner = node.partner.get_recent_status();
   if (partner && partner->pool_uuid() == node.replica.journal.get_pool_uuid().to_bytes()) {
     for (const std::string& encoded : partner->commit_receipts()) {
       ByteSpan bytes = view_as_bytes(encoded);
       receipts.push_back(consume_struct<CommitReceipt>(bytes).value_or(CommitReceipt()));
     }
-  }
-  for (size_t index = 0; index < kShelfCount; ++index) {
-    if (const auto& state = shelves[index]) receipts.push_back(make_shelf_receipt(index, *state));
   }
   return receipts;
 }

@@ -18,6 +18,7 @@ void add_commit_receipts(const NodeContext& node, const proto::MailboxRecord& re
                          proto::PeerStatus& status);
 // Returns the receipt in the shelf's mailbox record, or the default one.
 CommitReceipt make_shelf_receipt(size_t shelf_index, const proto::ShelfState& state);
+CommitReceipts list_shelf_receipts(const ShelfStates& shelves);
 // Returns the receipts in the partner's last heartbeat and in the records of shelves.
 CommitReceipts list_remote_receipts(const NodeContext& node, const ShelfStates& shelves);
 

@@ -243,12 +243,14 @@ class PoolMover {
     return view.replies[destination_index_] || (source && source->is_link_up());
   }
 
-  // Without its partner, an owner with a gap has no other way to serve its pool again.
+  // Without its partner, an owner with a gap has no other way to serve its pool again. Of
+  // two histories, the owner has the one that hosts have used last.
   bool can_accept_loss_only_on_source(const PoolView& view, TimePoint last_contact_time) const {
     const Result<proto::PoolStatus>& source = view.replies[1 - destination_index_];
     return options_.accept_data_loss && source && !is_owned_by_destination(view) &&
            source->takeover_obstacle_code() == std::to_underlying(ErrorCode::kDataLoss) &&
-           runtime_.get_time() - last_contact_time >= kPartnerAbsenceTimeout;
+           (source->takeover_obstacle().starts_with(kMissingCommitObstacle) ||
+            runtime_.get_time() - last_contact_time >= kPartnerAbsenceTimeout);
   }
 
   bool belongs_to_source(const PoolView& view) const {
