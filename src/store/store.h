@@ -150,6 +150,8 @@ struct StoreUsage {
   uint64_t used_bytes = 0;      // Counted against the pool's capacity.
   uint64_t degraded_bytes = 0;  // Data that has less than its full redundancy.
   uint64_t map_bytes = 0;       // The pages of the block map.
+  // An upper bound of the map entries that sweeps have yet to write for zeroed shared blocks.
+  uint64_t deferred_hole_entry_count = 0;
   // The largest capacity for which the disks have space. The configured one can be higher.
   uint64_t max_capacity_bytes = UINT64_MAX;
   // used_bytes may include overwritten and trimmed blocks below ownership pages that were detached,

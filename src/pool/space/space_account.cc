@@ -70,7 +70,7 @@ SpaceAccount::SpaceAccount(Dependencies dependencies)
 Result<AdmissionResult> SpaceAccount::try_allocate(RecordHeader& header) {
   const uint64_t hole_bytes = get_hole_entry_bytes(header);
   if (hole_bytes == 0) return try_allocate_blocks(header);
-  if (total_pending_hole_bytes_ > get_map_allowance(capacity_bytes_) / 2) {
+  if (total_pending_hole_bytes_ + deferred_hole_bytes_ > get_map_allowance(capacity_bytes_) / 2) {
     request_urgent_checkpoint();
     return AdmissionResult::kFlowMustWait;
   }
@@ -104,7 +104,7 @@ void SpaceAccount::update_map_space() {
   capacity_bytes_ = std::min(pool_.capacity_bytes, usage.max_capacity_bytes);
   excess_map_bytes_ =
       usage.map_bytes - std::min(usage.map_bytes, get_map_allowance(capacity_bytes_));
-  if (store_.is_reclaiming()) return;  // Sweeps write the entries of long ranges.
+  deferred_hole_bytes_ = usage.deferred_hole_entry_count * kHoleEntrySize;
   const auto end = pending_hole_bytes_.lower_bound(state_.get_ring().get_tail().offset);
   for (auto entry = pending_hole_bytes_.begin(); entry != end;
        entry = pending_hole_bytes_.erase(entry)) {

@@ -119,8 +119,8 @@ class SpaceAccount {
   SharedSpaceMeter shared_space_;  // For the reserved volumes.
   std::unique_ptr<Timer> recount_timer_;
   uint64_t excess_map_bytes_ = 0;
-  // get_hole_entry_bytes() of the records whose entries the store may have yet to write, by
-  // JournalGeneration::begin_offset.
+  uint64_t deferred_hole_bytes_ = 0;  // See StoreUsage::deferred_hole_entry_count.
+  // get_hole_entry_bytes() of the journal's records, by JournalGeneration::begin_offset.
   std::map<uint64_t, uint64_t> pending_hole_bytes_;
   uint64_t total_pending_hole_bytes_ = 0;
   uint64_t capacity_bytes_ = 0;

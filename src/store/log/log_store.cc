@@ -618,6 +618,7 @@ StoreUsage LogStore::get_usage() const {
   return {.used_bytes = get_used_bytes(),
           .degraded_bytes = array_->get_degraded_bytes(),
           .map_bytes = pin_latest_checkpoint()->map_page_count * kBlockSize,
+          .deferred_hole_entry_count = count_deferred_hole_entries(pin_latest_checkpoint()->map),
           .max_capacity_bytes = get_max_capacity_bytes(),
           .is_recount_pending = is_recounting_ ||
                                 monitor_.may_reattach_ownership_pages(confirmed_->map) ||

@@ -93,6 +93,26 @@ uint64_t count_private_blocks(const BlockMapState& state, VolumeId volume_id,
                   mapped_blocks - std::min(mapped_blocks, *max_shared_bytes / kBlockSize));
 }
 
+uint64_t count_deferred_hole_entries(const BlockMapState& state) {
+  uint64_t entry_count = 0;
+  for (const auto& [family_id, family] : state.families) {
+    if (!family.has_sweep() || family->get_volume_layers().size() < 2) continue;
+    // Layers with the same first reader are ancestors of one another, so they hide distinct blocks.
+    absl::flat_hash_map<size_t, uint64_t> chunk_counts_by_reader;
+    for (const LayerId layer_id : family->get_zeroing_layers()) {
+      uint64_t& chunk_count = chunk_counts_by_reader[family->get_position(layer_id).readers.begin];
+      for (const BlockInterval range : family->get_layer(layer_id).zeroed_ranges) {
+        chunk_count +=
+            divide_rounding_up(range.end, kBlocksPerChunk) - (range.begin / kBlocksPerChunk);
+      }
+    }
+    for (const auto& [reader_index, chunk_count] : chunk_counts_by_reader) {
+      entry_count += std::min(chunk_count, family->get_used_blocks().value_or(state.used_blocks));
+    }
+  }
+  return entry_count;
+}
+
 Task<std::vector<BlockSharing>> scan_block_sharing(PageStore& pages, const BlockMapState& state,
                                                    BlockRange range) {
   std::vector<BlockSharing> blocks(range.block_count, BlockSharing::kHole);

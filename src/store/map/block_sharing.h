@@ -9,6 +9,9 @@ namespace pairstore {
 uint64_t count_private_blocks(const BlockMapState& state, VolumeId volume_id,
                               std::optional<uint64_t> max_shared_bytes);
 
+// See StoreUsage::deferred_hole_entry_count.
+uint64_t count_deferred_hole_entries(const BlockMapState& state);
+
 // In each scan, state must stay valid and unchanged until the task ends. A block whose ownership
 // entries are unreadable counts as shared. See the Store's methods.
 Task<std::vector<BlockSharing>> scan_block_sharing(PageStore& pages, const BlockMapState& state,
