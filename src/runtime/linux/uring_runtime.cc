@@ -233,7 +233,8 @@ class LinuxRuntime final : public UringRuntime {
 
   void report_progress() {
     next_progress_time_ = get_wake_time() + kMinProgressInterval;
-    if (workers_.poll_progress()) progress_counter_->fetch_add(1, std::memory_order_relaxed);
+    if (workers_.poll_progress(get_wake_time()))
+      progress_counter_->fetch_add(1, std::memory_order_relaxed);
   }
 
   std::shared_ptr<CallbackQueue> callback_queue_;  // Shared with the resolver's threads.

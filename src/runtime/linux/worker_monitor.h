@@ -13,10 +13,10 @@ class WorkerMonitor {
  public:
   // What a worker publishes. It need not wake for that unless it has workers itself.
   struct Progress {
-    explicit Progress(std::shared_ptr<const CallbackQueue> worker_queue)
+    explicit Progress(std::shared_ptr<CallbackQueue> worker_queue)
         : queue(std::move(worker_queue)) {}
 
-    std::shared_ptr<const CallbackQueue> queue;
+    std::shared_ptr<CallbackQueue> queue;
     std::atomic<uint64_t> counter = 0;
     std::atomic<bool> has_workers = false;
   };
@@ -28,7 +28,7 @@ class WorkerMonitor {
       return worker.progress.expired() &&
              worker.meter->get_longest_iteration(now) == Duration::zero();
     });
-    workers_.push_back({.meter = std::move(meter), .progress = progress});
+    workers_.push_back({.meter = std::move(meter), .progress = progress, .progress_time = now});
   }
 
   [[nodiscard]] bool has_workers() const {
@@ -37,10 +37,16 @@ class WorkerMonitor {
   }
 
   // Returns true if every worker is idle, or has made progress since this last returned true.
-  bool poll_progress() {
+  bool poll_progress(TimePoint now) {
     if (!std::ranges::all_of(workers_, &Worker::is_responsive)) return false;
     for (Worker& worker : workers_) {
-      if (const auto progress = worker.progress.lock()) worker.seen_count = progress->counter;
+      const auto progress = worker.progress.lock();
+      if (!progress) continue;
+      const uint64_t count = progress->counter;
+      if (std::exchange(worker.seen_count, count) != count) worker.progress_time = now;
+      if (now - worker.progress_time < kMaxIdleDuration) continue;
+      worker.progress_time = now;
+      progress->queue->post_callback([] {});
     }
     return true;
   }
@@ -54,6 +60,10 @@ class WorkerMonitor {
   }
 
  private:
+  // A worker that hangs in its wait appears idle, although its timers and sockets are ready. After
+  // this long it gets a callback, which it must run to count as responsive.
+  static constexpr Duration kMaxIdleDuration = std::chrono::seconds(1);
+
   struct Worker {
     [[nodiscard]] bool is_responsive() const {
       const auto current = progress.lock();
@@ -64,6 +74,7 @@ class WorkerMonitor {
     std::shared_ptr<const IterationMeter> meter;
     std::weak_ptr<const Progress> progress;
     uint64_t seen_count = 0;
+    TimePoint progress_time;
   };
 
   std::vector<Worker> workers_;

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """The partner takes over after a hang of any worker thread, and requests stall for at most 15 s.
 
 Case: default settings, with 4 cores for the pool, so that it has a reader thread and its store
