@@ -304,25 +304,29 @@ class VolumeClient final : public PoolClient {
     return location.client->query_move(std::move(query));
   }
 
+  // The mover does the same, unless it has failed since the commit.
+  Task<Result<PoolClient*>> activate_destination(proto::MoveQueryResult::Redirect redirect) {
+    proto::Command activation;
+    activation.mutable_move()->set_move_id(redirect.move_id());
+    activation.mutable_move()->mutable_activate_import();
+    for (bool is_retry = false;; is_retry = true) {
+      const Result<PoolClient*> client = pools_->get_destination_client(redirect);
+      if (!client) co_return client;
+      const Status status = co_await (*client)->execute_command(activation);
+      if (status) co_return client;
+      // The client may only now notice a loss. check_identity() tells if it affects the volume.
+      if (is_retry || status.error().code != ErrorCode::kDataLoss) co_return forward_error(status);
+    }
+  }
+
   Task<Status> update_location() {
     const Location source = location_;
     const auto result = co_await locate_volume(source);
     if (!result) co_return forward_error(result);
     if (!result->has_redirect()) co_return Status();
-    Result<PoolClient*> client = pools_->get_destination_client(result->redirect());
+    const Result<PoolClient*> client = co_await activate_destination(result->redirect());
     if (!client) co_return forward_error(client);
-
-    // The mover does the same, unless it has failed since the commit.
-    proto::Command activation;
-    activation.mutable_move()->set_move_id(result->redirect().move_id());
-    activation.mutable_move()->mutable_activate_import();
-    Status status = co_await (*client)->execute_command(activation);
-    // The client has only now noticed a loss. check_identity() tells whether it affects the volume.
-    if (!status && status.error().code == ErrorCode::kDataLoss) {
-      client = pools_->get_destination_client(result->redirect());
-      if (client) status = co_await (*client)->execute_command(activation);
-    }
-    if (!status || location_ != source) co_return status;
+    if (location_ != source) co_return Status();
 
     // The destination may have fenced this host before this client had a session there. A fence
     // that follows this query covers the session's client ID.
@@ -357,7 +361,7 @@ class VolumeClient final : public PoolClient {
       forward_resumptions(*destination.client);
     }
     location_ = destination;
-    co_return status;
+    co_return Status();
   }
 
   // The writer claim has moved too. The new session joins it before it writes, so that its end
