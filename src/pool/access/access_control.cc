@@ -129,7 +129,8 @@ proto::VolumeAccess AccessControl::describe_exported_volume(VolumeId volume_id) 
     if (!claims_.has_strict_fences()) continue;
     const auto digests = claims_.list_instance_digests(volume_id, identity);
     writer.mutable_absent_instance_digests()->Assign(digests.begin(), digests.end());
-    if (identity.is_anonymous()) {
+    // The address is the only boot of a released client, whose follower may have another one.
+    if (identity.is_anonymous() || identity.boot_id != 0) {
       writer.set_peer_address(claims_.get_claim(volume_id).writers.at(identity).peer_address);
     }
   }
@@ -583,7 +584,7 @@ void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access
   access.clear_writer_client_ids();
   for (proto::VolumeAccess::Writer& writer : *access.mutable_writers()) {
     writer.clear_client_ids();
-    // An export has the address only of a writer without a machine, which nothing else identifies.
+    // Only the address identifies a writer without a machine, or links an initiator to a gateway.
     if (!claims_.has_strict_fences()) writer.clear_peer_address();
     // An initiator can reach another pair from any address. See former_paths.
     if (writer.has_identity() && !access.has_same_controllers()) {

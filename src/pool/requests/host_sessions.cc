@@ -66,7 +66,6 @@ void HostSessions::open_session(const RequestContext& context, ByteSpan payload)
                                state_.get_ring().get_head().offset);
       return;
     }
-    begin_strict_fences();
     proto::JournalCommand command;
     *command.mutable_open_session() = *request;
     if (Status status = writer_.append_command({}, command); !status) {
@@ -88,13 +87,14 @@ void HostSessions::bind_connection(const RequestContext& context, ByteSpan paylo
   replies_.send_immediate_reply(context, status ? Result<ByteSpan>() : forward_error(status));
 }
 
-void HostSessions::begin_strict_fences() {
+bool HostSessions::begin_strict_fences() {
   if (!writer_.has_feature_level(kFourthFeatureLevel) ||
       state_.get_access().get_claims().has_strict_fences())
-    return;
+    return false;
   proto::JournalCommand command;
   command.mutable_writer_record()->mutable_begin_strict_fences();
   PAIRSTORE_CHECK(writer_.append_command({}, command));
+  return true;
 }
 
 Status HostSessions::check_identity(const proto::OpenSession& request) const {

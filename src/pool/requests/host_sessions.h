@@ -16,6 +16,8 @@ class HostSessions {
 
   // Answers a kOpenSession request. Requires journal space for its record.
   void open_session(const RequestContext& context, ByteSpan payload);
+  // Starts the writer rules of feature level 4. Returns true if it has appended that small record.
+  bool begin_strict_fences();
   // Answers a kBindConnection request.
   void bind_connection(const RequestContext& context, ByteSpan payload);
   [[nodiscard]] ConnectionBindings& get_bindings() { return bindings_; }
@@ -37,8 +39,6 @@ class HostSessions {
   // the administrator any session.
   Status evict_session_if_full(CredentialId credential_id);
   [[nodiscard]] Status check_identity(const proto::OpenSession& request) const;
-  // Starts the writer rules of feature level 4, before the first session that opens at that level.
-  void begin_strict_fences();
   void expire_inactive_sessions();
   void expire_session(ClientId client_id);
 

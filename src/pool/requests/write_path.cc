@@ -65,7 +65,8 @@ bool WritePath::try_answer_without_record(const RequestContext& context) {
 
 AdmissionResult WritePath::try_execute(const RequestContext& context, ByteSpan payload) {
   const HostOpcode opcode = context.request.opcode;
-  if (!has_journal_space(context, payload)) {
+  if (!has_journal_space(context, payload) ||
+      (sessions_.begin_strict_fences() && !has_journal_space(context, payload))) {
     record_probe("write.journal_full");
     return AdmissionResult::kPoolMustWait;
   }
