@@ -26,6 +26,7 @@ pairstore_install_unit(watchdog "%i-watchdog --no-restart")
 install(FILES systemd/pairstore-attach@.service systemd/pairstore-connect.service
               systemd/pairstore-device@.service DESTINATION lib/systemd/system)
 install(FILES systemd/device_unit.sh DESTINATION share/pairstore)
+install(FILES 99-pairstore-nbd.rules DESTINATION lib/udev/rules.d)
 install(FILES systemd/sysusers.conf RENAME pairstore.conf DESTINATION lib/sysusers.d)
 
 install(FILES completion.sh RENAME pairstore DESTINATION share/bash-completion/completions)
