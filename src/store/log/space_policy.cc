@@ -100,9 +100,23 @@ SegmentWidth get_max_width(const SegmentArray& array, const SpaceDemand& demand)
                                                                      : SegmentWidth::kAllDisks;
 }
 
+void choose_allocation_disks(const SegmentLog& log, const SpaceDemand& demand) {
+  SegmentArray& array = log.get_array();
+  uint64_t data_blocks = demand.batch_blocks;
+  for (const auto& [segment_id, usage] : log.get_segments()) {
+    if (usage.holds_data()) data_blocks += usage.live_blocks;
+  }
+  // The free extents can all be on the omitted disks, and garbage collection needs some to start.
+  if (array.select_allocation_disks(data_blocks * kBlockSize) &&
+      array.get_free_segment_count() < kMinFreeSegments) {
+    array.select_allocation_disks(std::nullopt);
+  }
+}
+
 }  // namespace
 
 SpacePlan plan_checkpoint_space(const SegmentLog& log, const SpaceDemand& demand) {
+  choose_allocation_disks(log, demand);
   const SegmentArray& array = log.get_array();
   const Occupancy occupancy = measure_occupancy(log);
   const uint64_t wide_blocks = array.get_new_segment_capacity(SegmentWidth::kAllDisks);

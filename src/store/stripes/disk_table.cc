@@ -40,12 +40,20 @@ DiskTable::DiskTable(StoreEnvironment& environment, Callbacks callbacks)
 
 void DiskTable::restore_records(std::span<const DiskRecord> records, const Geometry& geometry) {
   geometry_ = geometry;
-  const size_t configured_count = environment_.pool.get_pool().data_disks_per_shelf * kShelfCount;
-  while (disks_.size() < std::max(records.size(), configured_count)) add_slot();
+  const size_t min_slot_count = records.empty() ? environment_.pool.get_pool().data_disks_per_shelf
+                                                : geometry.columns_per_shelf;
+  while (!records.empty() && records.back().disk_id == 0 && records.back().is_failed == 0) {
+    records = records.first(records.size() - 1);
+  }
+  add_slots(std::max(records.size(), min_slot_count * kShelfCount));
   for (size_t disk_index = 0; disk_index < records.size(); ++disk_index) {
     disks_[disk_index]->record = records[disk_index];
     generation_ = std::max(generation_, records[disk_index].invalidation_generation);
   }
+}
+
+void DiskTable::add_slots(size_t min_disk_count) {
+  while (disks_.size() < min_disk_count) add_slot();
 }
 
 void DiskTable::add_slot() {

@@ -95,7 +95,9 @@ class DiskTable {
 
   DiskTable(StoreEnvironment& environment, Callbacks callbacks);
 
+  // Drops the last slots if they never had a disk. Only a new pool gets the configured slots.
   void restore_records(std::span<const DiskRecord> records, const Geometry& geometry);
+  void add_slots(size_t min_disk_count);
   void set_geometry(const Geometry& geometry) { geometry_ = geometry; }
   // Reads the DiskArray's states, and adds new disks.
   void refresh_states();

@@ -38,19 +38,34 @@ std::vector<uint16_t> ExtentAllocator::choose_disks(const DiskMask& preferred_di
   return chosen;
 }
 
-size_t ExtentAllocator::get_free_segment_count() const {
+size_t ExtentAllocator::get_free_segment_count(const DiskMask& counted_disks) const {
   size_t count = SIZE_MAX;
   for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
-    count = std::min(count, get_free_segment_count(shelf_index));
+    count = std::min(count, count_shelf_segments(list_free_counts(shelf_index, counted_disks)));
   }
   return count;
 }
 
-size_t ExtentAllocator::get_free_segment_count(size_t shelf_index) const {
+size_t ExtentAllocator::get_min_shelf_disk_count(const DiskMask& counted_disks) const {
+  size_t count = SIZE_MAX;
+  for (size_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    count = std::min(count, list_free_counts(shelf_index, counted_disks).size());
+  }
+  return count;
+}
+
+std::vector<size_t> ExtentAllocator::list_free_counts(size_t shelf_index,
+                                                      const DiskMask& counted_disks) const {
+  std::vector<size_t> all_free_counts;
   std::vector<size_t> free_counts;
   for (size_t disk_index = shelf_index; disk_index < disks_.size(); disk_index += kShelfCount) {
-    free_counts.push_back(disks_[disk_index].free_count);
+    all_free_counts.push_back(disks_[disk_index].free_count);
+    if (counted_disks[disk_index]) free_counts.push_back(disks_[disk_index].free_count);
   }
+  return free_counts.size() >= geometry_.columns_per_shelf ? free_counts : all_free_counts;
+}
+
+size_t ExtentAllocator::count_shelf_segments(std::vector<size_t> free_counts) const {
   std::ranges::sort(free_counts, std::greater());
   // A disk holds one column of a segment, so the disks other than the `rank` emptiest ones must
   // hold all but `rank` columns.

@@ -18,8 +18,11 @@ class ExtentAllocator {
   // Returns up to columns_per_shelf disks with a free extent from each shelf: those in
   // preferred_disks first, and then the emptiest. Neighbors in the result are on different shelves.
   [[nodiscard]] std::vector<uint16_t> choose_disks(const DiskMask& preferred_disks) const;
-  // Returns how many full-width segments fit.
-  [[nodiscard]] size_t get_free_segment_count() const;
+  // Returns how many full-width segments fit. In a shelf that has one of counted_disks for each
+  // column, the other disks do not count.
+  [[nodiscard]] size_t get_free_segment_count(const DiskMask& counted_disks) const;
+  // Returns the lowest number of disks of one shelf that get_free_segment_count() counts.
+  [[nodiscard]] size_t get_min_shelf_disk_count(const DiskMask& counted_disks) const;
 
   // Returns the lowest free extents, at most max_count.
   [[nodiscard]] std::vector<uint16_t> list_free_extents(size_t disk_index, size_t max_count) const;
@@ -36,7 +39,9 @@ class ExtentAllocator {
     size_t free_count;
   };
 
-  [[nodiscard]] size_t get_free_segment_count(size_t shelf_index) const;
+  [[nodiscard]] std::vector<size_t> list_free_counts(size_t shelf_index,
+                                                     const DiskMask& counted_disks) const;
+  [[nodiscard]] size_t count_shelf_segments(std::vector<size_t> free_counts) const;
 
   Geometry geometry_;
   std::vector<DiskSpace> disks_;

@@ -92,6 +92,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     const size_t disk_count =
         std::max(state->disks.size(), pool.data_disks_per_shelf * kShelfCount);
     if (Status status = check_geometry(state->geometry, disk_count, pool); !status) return status;
+    stored_disk_count_ = state->disks.size();
     disks_.restore_records(state->disks, state->geometry);
     for (size_t disk_index = 0; disk_index < state->disks.size(); ++disk_index) {
       committed_disks_[disk_index].record = state->disks[disk_index];
@@ -107,6 +108,14 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
   Status restore_segment(SegmentId segment_id, const SegmentDescriptor& descriptor) override {
+    // Earlier releases allocated extents in slots that never had a disk.
+    for (const SegmentColumn& column :
+         descriptor.columns | std::views::take(descriptor.column_count)) {
+      if (column.disk_index >= disks_.get_disk_count() && column.disk_index < stored_disk_count_) {
+        disks_.add_slots(column.disk_index + 1);
+        table_.handle_disk_change();
+      }
+    }
     return table_.restore_segment(segment_id, descriptor);
   }
 
@@ -132,6 +141,17 @@ class ErasureCodedSegmentArray final : public SegmentArray {
 
   void set_priority(double priority) override { writer_.set_priority(priority); }
   void defer_writes(Duration duration) override { writer_.defer_writes(duration); }
+
+  bool select_allocation_disks(std::optional<uint64_t> used_bytes) override {
+    const size_t disk_count = table_.get_min_shelf_disk_count();
+    const bool can_omit_disks = disk_count < disks_.get_disk_count() / kShelfCount;
+    const bool has_space =
+        used_bytes &&
+        can_hold_with_parity(std::min(*used_bytes, environment_.pool.get_pool().capacity_bytes),
+                             disk_count);
+    table_.set_degraded_allocation(can_omit_disks && !has_space);
+    return can_omit_disks && has_space;
+  }
 
   void create_segment(SegmentId segment_id, SegmentWidth width) override {
     table_.create_segment(segment_id, width, environment_.runtime.generate_random());
@@ -219,13 +239,8 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   uint64_t get_degraded_bytes() const override { return table_.get_degraded_bytes(); }
 
   bool has_parity_reserve() const override {
-    const Geometry geometry = table_.get_geometry();
-    const uint64_t full_width_size = get_default_data_disk_size(
-        environment_.pool.get_pool().capacity_bytes, disks_.get_disk_count() / kShelfCount);
-    const uint64_t data_column_count = kShelfMajority * geometry.columns_per_shelf;
-    // The last extent, which does not fit, counts too.
-    const uint64_t size_bytes = geometry.get_disk_size() + (geometry.rows_per_extent * kBlockSize);
-    return size_bytes * (data_column_count - 1) >= full_width_size * data_column_count;
+    return can_hold_with_parity(environment_.pool.get_pool().capacity_bytes,
+                                disks_.get_disk_count() / kShelfCount);
   }
 
   uint64_t get_max_capacity_bytes() const override {
@@ -298,6 +313,15 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
  private:
+  [[nodiscard]] bool can_hold_with_parity(uint64_t data_bytes, size_t disks_per_shelf) const {
+    const Geometry geometry = table_.get_geometry();
+    const uint64_t full_width_size = get_default_data_disk_size(data_bytes, disks_per_shelf);
+    const uint64_t data_column_count = kShelfMajority * geometry.columns_per_shelf;
+    // The last extent, which does not fit, counts too.
+    const uint64_t size_bytes = geometry.get_disk_size() + (geometry.rows_per_extent * kBlockSize);
+    return size_bytes * (data_column_count - 1) >= full_width_size * data_column_count;
+  }
+
   [[nodiscard]] Status check_address(DiskAddress address) const {
     if (address.shelf_index < kShelfCount && get_disk_index(address) < disks_.get_disk_count()) {
       return {};
@@ -388,6 +412,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   ReplacementController replacements_;
   std::array<DiskCheckpoint, kMaxDiskCount> written_disks_;  // Of the last attempt.
   std::array<DiskCheckpoint, kMaxDiskCount> committed_disks_;
+  size_t stored_disk_count_ = 0;  // In the restored state, with its empty slots.
   DiskMask last_usable_disks_;
   uint64_t disk_change_count_ = 0;  // Of last_usable_disks_.
   bool is_restored_ = false;

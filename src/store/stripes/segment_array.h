@@ -140,6 +140,10 @@ class SegmentArray : public DiskManager, public BlockSource {
   virtual void set_priority(double priority) = 0;
   // See Store::defer_writes().
   virtual void defer_writes(Duration duration) = 0;
+  // A shelf with a usable disk for each column omits its unusable disks from new segments and from
+  // get_free_segment_count(), but only while its usable disks suffice for used_bytes of host data.
+  // Without used_bytes they never suffice. Returns true if disks are omitted.
+  virtual bool select_allocation_disks(std::optional<uint64_t> used_bytes) = 0;
   // Requires get_free_segment_count() > 0. If too few disks are available, flush() fails.
   virtual void create_segment(SegmentId segment_id, SegmentWidth width) = 0;
   // Adds a prefix of blocks to the segment, appends their pointers to `pointers`, and returns the

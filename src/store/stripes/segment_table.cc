@@ -31,8 +31,41 @@ std::vector<uint16_t> SegmentTable::choose_disks_among(const DiskMask& candidate
   return disk_indexes;
 }
 
+bool SegmentTable::is_allocation_degraded() const {
+  return allows_degraded_allocation_ &&
+         get_min_shelf_disk_count() < disks_.get_disk_count() / kShelfCount &&
+         disks_.count_columns(disks_.get_usable_disks()) >
+             kShelfMajority * geometry_.columns_per_shelf;
+}
+
+size_t SegmentTable::get_free_segment_count() const {
+  return allocator_.get_free_segment_count(is_allocation_degraded() ? ~DiskMask()
+                                                                    : disks_.get_usable_disks());
+}
+
+std::vector<uint16_t> SegmentTable::choose_degraded_disks() const {
+  const DiskMask usable_disks = disks_.get_usable_disks();
+  DiskMask candidates = ~DiskMask();
+  while (true) {
+    std::vector<uint16_t> disk_indexes = allocator_.choose_disks(candidates);
+    size_t unusable_count = 0;
+    std::optional<uint16_t> avoidable_index;
+    for (const uint16_t disk_index : disk_indexes) {
+      if (usable_disks[disk_index]) continue;
+      ++unusable_count;
+      if (candidates[disk_index]) avoidable_index = disk_index;
+    }
+    if (unusable_count < geometry_.columns_per_shelf) return disk_indexes;
+    if (!avoidable_index) return {};
+    candidates.reset(*avoidable_index);
+  }
+}
+
 // The parity count is fixed, so each disk that is left out costs one data column.
 std::vector<uint16_t> SegmentTable::choose_disks(SegmentWidth width) const {
+  if (is_allocation_degraded()) {
+    if (auto disk_indexes = choose_degraded_disks(); !disk_indexes.empty()) return disk_indexes;
+  }
   const size_t full_data_column_count = kShelfMajority * geometry_.columns_per_shelf;
   const size_t min_column_count = width == SegmentWidth::kAvailableDisks
                                       ? full_data_column_count
@@ -135,6 +168,7 @@ bool SegmentTable::needs_relocation(const Segment& segment) const {
   const ColumnSet failed_columns = segment.select_columns(
       [&](size_t column) { return segment.disks[column]->record.is_failed != 0; });
   if (segment.column_count == full_column_count && failed_columns.none()) return false;
+  if (is_allocation_degraded()) return false;
   // Data that lacks a column is worth moving even to a slow disk.
   const DiskMask candidates =
       failed_columns.any() ? disks_.get_usable_disks() : disks_.get_preferred_disks();

@@ -31,9 +31,13 @@ class SegmentTable {
   [[nodiscard]] SegmentPointer find_next_segment(SegmentId min_id) const;
 
   [[nodiscard]] uint32_t get_new_data_column_count(SegmentWidth width) const;
-  [[nodiscard]] size_t get_free_segment_count() const {
-    return allocator_.get_free_segment_count();
+  [[nodiscard]] size_t get_free_segment_count() const;
+  // Returns the lowest number of disks of one shelf, without the unusable ones that it can omit.
+  [[nodiscard]] size_t get_min_shelf_disk_count() const {
+    return allocator_.get_min_shelf_disk_count(disks_.get_usable_disks());
   }
+  // While is_enabled, new segments also take extents of unusable disks that they could omit.
+  void set_degraded_allocation(bool is_enabled) { allows_degraded_allocation_ = is_enabled; }
   [[nodiscard]] std::vector<uint16_t> list_free_extents(size_t disk_index, size_t max_count) const {
     return allocator_.list_free_extents(disk_index, max_count);
   }
@@ -53,6 +57,10 @@ class SegmentTable {
   void handle_row_count_change() { degraded_bytes_.reset(); }
 
  private:
+  [[nodiscard]] bool is_allocation_degraded() const;
+  // Returns the emptiest disks, usable or not, for a full-width segment that has at least one
+  // parity column on a usable disk. The result is empty if there is no such segment.
+  [[nodiscard]] std::vector<uint16_t> choose_degraded_disks() const;
   [[nodiscard]] std::vector<uint16_t> choose_disks(SegmentWidth width) const;
   // Returns the disks of the widest new segment that is entirely on candidates.
   [[nodiscard]] std::vector<uint16_t> choose_disks_among(const DiskMask& candidates) const;
@@ -62,6 +70,7 @@ class SegmentTable {
   const DiskTable& disks_;
   Geometry geometry_;
   ExtentAllocator allocator_;
+  bool allows_degraded_allocation_ = false;
   ErasureCodes codes_;
   SegmentMap segments_;
   mutable std::optional<uint64_t> degraded_bytes_;

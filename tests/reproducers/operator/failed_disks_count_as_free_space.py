@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 # Extended: its set-up needs a minimum write rate.
 """With a shelf down, new data has parity and a pool can be overwritten forever.
 

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A pool with 3 to 8 data disks per shelf survives the loss of any 3 disks, and an acknowledged
 write can always be checkpointed.
 

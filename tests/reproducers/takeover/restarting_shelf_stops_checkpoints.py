@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 # Extended: it takes minutes.
 """Requests stall for at most 15 s in an in_sync pool with two working shelves, also with a full
 journal, if the disks drain all writes in flight in 2 s.

@@ -258,6 +258,44 @@ TEST_F(StripeWriteTest, FreeSegmentCountIsExactAfterDisksWereAdded) {
   EXPECT_EQ(array_->get_free_segment_count(), 0);
 }
 
+class SpareDiskTest : public SegmentArrayFixture {
+ protected:
+  SpareDiskTest() : SegmentArrayFixture(5) {}
+
+  void expect_exact_free_count(size_t expected_count) {
+    for (size_t count = 0; count < expected_count; ++count) {
+      ASSERT_EQ(array_->get_free_segment_count(), expected_count - count);
+      array_->create_segment(count + 1, SegmentWidth::kAvailableDisks);
+    }
+    EXPECT_EQ(array_->get_free_segment_count(), 0);
+  }
+};
+
+TEST_F(SpareDiskTest, FailedDisksAreNotCountedWhileTheOthersSuffice) {
+  ASSERT_TRUE(array_->fail_disk({0, 0}));
+  ASSERT_TRUE(array_->fail_disk({0, 1}));
+  EXPECT_TRUE(array_->select_allocation_disks(kMiB));
+  expect_exact_free_count(96);
+}
+
+TEST_F(SpareDiskTest, FailedDisksAreAllocatedIfTheOthersDoNotSuffice) {
+  ASSERT_TRUE(array_->fail_disk({0, 0}));
+  ASSERT_TRUE(array_->fail_disk({0, 1}));
+  EXPECT_FALSE(array_->select_allocation_disks(std::nullopt));
+  expect_exact_free_count(160);
+}
+
+TEST_F(StripeWriteTest, StoredSlotsThatNeverHadADiskAreDropped) {
+  constexpr size_t kDiskRecordSize = 24;
+  commit_blocks(1);
+  const uint64_t capacity_bytes = array_->get_max_capacity_bytes();
+  state_.append(2 * kShelfCount * kDiskRecordSize, '\0');
+  reopen_array();
+  EXPECT_EQ(array_->get_redundancy_status().disks_size(), 6);
+  EXPECT_EQ(array_->get_max_capacity_bytes(), capacity_bytes);
+  expect_all_blocks_readable();
+}
+
 TEST_F(StripeWriteTest, InvalidStateAndDescriptorsAreRefused) {
   commit_blocks(1);
   EXPECT_EQ(array_->restore_segment(2, descriptors_[1]).error().code, ErrorCode::kCorruption);
