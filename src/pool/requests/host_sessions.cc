@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "protocol/frame.h"
+#include "protocol/host_rules.h"
 #include "protocol/writer_name.h"
 
 namespace pairstore {
