@@ -15,10 +15,20 @@ run_pytest() {
   /usr/bin/python3 -m pytest -q -n $(((JOB_COUNT + 6) / 4)) "$@"
 }
 
-# Runs $2 seeds, starting with $1.
+# Runs $2 seeds, starting with $1. Further arguments go to the simulator.
 run_simulator() {
   echo "Seeds $1:$(($1 + $2))"
-  build/simulator/pairstore_simulator --seeds "$1:$(($1 + $2))" --jobs "$JOB_COUNT"
+  build/simulator/pairstore_simulator --seeds "$1:$(($1 + $2))" --jobs "$JOB_COUNT" "${@:3}"
+}
+
+# Runs the fixed seeds, which must reach the rare branches.
+run_fixed_seeds() {
+  local output_path=build/simulator/fixed-seeds.log
+  run_simulator 0 2000 --probes | tee "$output_path" | sed -E '/^ +[0-9]+ [a-z0-9_.]+$/d'
+  if grep -vxFf <(awk 'NF == 2 { print $2 }' "$output_path") tests/simulation/required_probes.txt; then
+    echo "no seed reached the probes above" >&2
+    return 1
+  fi
 }
 
 build_release_tree() {
@@ -67,7 +77,7 @@ run_stage() {
     simulator)
       configure_unity_tree build/simulator -DPAIRSTORE_TEST_HOOKS=ON
       build_tree build/simulator pairstore_simulator
-      run_simulator 0 2000
+      run_fixed_seeds
       # Each commit also tries seeds of its own.
       run_simulator $((16#$(git rev-parse HEAD | cut -c 1-12))) 1000
       ;;
