@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "base/task.h"
@@ -49,6 +50,8 @@ struct PoolNodeOptions {
   };
   // Shared by the pools of one controller.
   std::shared_ptr<TargetDirectory> targets = std::make_shared<TargetDirectory>();
+  std::shared_ptr<std::atomic<size_t>> running_probe_count =
+      std::make_shared<std::atomic<size_t>>();
 };
 
 // Maps the pool's journal region and starts listening. link_network carries the pair link, and

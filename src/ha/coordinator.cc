@@ -42,7 +42,8 @@ Coordinator::Coordinator(const Options& options)
                    [this](uint64_t offset) {
                      return is_serving() &&
                             ownership_->get_replicator().is_waiting_for_mirror(offset);
-                   }}),
+                   },
+               .running_probe_count = options.running_probe_count}),
       node_{.runtime = options.runtime,
             .pool = options.pool,
             .controller_index = options.controller_index,

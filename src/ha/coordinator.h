@@ -22,6 +22,7 @@ class Coordinator {
     StoreWorker& store_worker;
     HostFrontEnd& hosts;
     EventSink& events;
+    std::shared_ptr<std::atomic<size_t>> running_probe_count;
   };
 
   explicit Coordinator(const Options& options);

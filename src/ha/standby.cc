@@ -454,7 +454,8 @@ bool Standby::is_partner_serving(Epoch epoch) const {
 // the last heartbeat up to one heartbeat_interval late.
 bool Standby::is_mailbox_silent() const {
   const PartnerMonitor& partner = node_.partner;
-  Duration timeout = partner.get_running_owner_timeout();
+  Duration timeout = node_.health.is_partner_losing_packets() ? partner.get_stream_timeout()
+                                                              : partner.get_running_owner_timeout();
   // Only this journal could expose a reverted owner, which in earlier releases waits no longer.
   if (is_in_sync(record_) && !record_.is_disk_log_complete()) {
     timeout = std::min(timeout, std::max(partner.get_stream_timeout(), kMaxAdaptiveTimeout));

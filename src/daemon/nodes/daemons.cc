@@ -138,6 +138,7 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
       ServerCertificate::get_shared(get_tls_options(cluster, node->name));
   uint64_t incarnation = 0;
   const auto targets = std::make_shared<TargetDirectory>();
+  const auto running_probe_count = std::make_shared<std::atomic<size_t>>();
   Status started = process.start_services(loops.size(), [&](UringRuntime& runtime, size_t index) {
     while (incarnation == 0) incarnation = runtime.generate_random();
     return loops[index].start(
@@ -156,7 +157,8 @@ Status serve_pools(ClusterConfig cluster, const DaemonOptions& options, ProcessR
                return restart.request_restart(runtime, cluster,
                                               is_pool_encrypted ? *master_key : "");
              },
-         .targets = targets});
+         .targets = targets,
+         .running_probe_count = running_probe_count});
   });
   if (!started) return started;
 

@@ -1,5 +1,7 @@
 #include "ha/detection/bandwidth_probe.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <bitset>
 
@@ -14,18 +16,22 @@ constexpr size_t kMaxPendingRoundCount = 16;
 
 }  // namespace
 
-Task<bool> probe_shelf_bandwidth(Clock& clock, ShelfClients& shelves) {
+Task<bool> probe_shelf_bandwidth(Clock& clock, ShelfClients& shelves,
+                                 std::atomic<size_t>& running_probe_count) {
+  ++running_probe_count;
+  const absl::Cleanup decrement_count = [&running_probe_count] { --running_probe_count; };
   const Bytes padding(kPaddingSize);
   // Shared, because replies can arrive after the probe.
   const auto reply_counts = std::make_shared<std::array<size_t, kShelfCount>>();
   std::bitset<kShelfCount> passing_shelves;
   passing_shelves.set();
   for (size_t round = 0; round < kRoundCount; ++round) {
+    const ByteSpan payload = ByteSpan(padding).first(kPaddingSize / running_probe_count);
     for (size_t index = 0; index < kShelfCount; ++index) {
       if (round - (*reply_counts)[index] >= kMaxPendingRoundCount) passing_shelves.reset(index);
       if (!passing_shelves[index]) continue;
       shelves[index]->send_request({.disk_index = kLogDiskIndex, .opcode = ShelfOpcode::kKeepalive},
-                                   std::array{ByteSpan(padding)},
+                                   std::array{payload},
                                    [reply_counts, index](const Result<ByteSpan>& reply) {
                                      if (reply) ++(*reply_counts)[index];
                                    });

@@ -27,7 +27,10 @@ EchoMonitor::EchoMonitor(Runtime& runtime, EchoChannels& channels,
 void EchoMonitor::handle_tick() {
   const TimePoint now = clock_.get_time();
   for (Path* path : {&pair_link_, &main_network_}) {
+    const std::optional<TimePoint> previous_echoed_time = path->echoed_time;
     receive_heartbeats(*path, now);
+    path->missed_echoes <<= 1;
+    path->missed_echoes[0] = path->is_echo_expected && path->echoed_time == previous_echoed_time;
     send_heartbeat(*path, now);
   }
   const Duration timeout = timeout_.get_timeout(now);
@@ -37,11 +40,13 @@ void EchoMonitor::handle_tick() {
       path->expiry_time = now;
     }
   }
-  const EchoState state{.timeout = timeout,
-                        .link_expiry_time = pair_link_.expiry_time,
-                        .is_main_network_silent = main_network_.expiry_time.has_value(),
-                        .has_link_echo = pair_link_.is_echo_expected,
-                        .has_main_network_echo = main_network_.is_echo_expected};
+  const EchoState state{
+      .timeout = timeout,
+      .link_expiry_time = pair_link_.expiry_time,
+      .is_main_network_silent = main_network_.expiry_time.has_value(),
+      .has_link_echo = pair_link_.is_echo_expected,
+      .has_main_network_echo = main_network_.is_echo_expected,
+      .has_heavy_loss = pair_link_.has_heavy_loss() && main_network_.has_heavy_loss()};
   if (std::exchange(state_, state) != state) on_change_(state);
 }
 

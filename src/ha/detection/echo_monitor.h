@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "config/cluster_config.h"
 #include "ha/detection/echo_channel.h"
 #include "runtime/adaptive_timeout.h"
@@ -17,6 +19,8 @@ struct EchoState {
   // True once the network is known to pass datagrams.
   bool has_link_echo = false;
   bool has_main_network_echo = false;
+  // True if each network has lacked a new echo in most intervals of the last 2.56 s.
+  bool has_heavy_loss = false;
 
   bool operator==(const EchoState&) const = default;
 };
@@ -32,6 +36,8 @@ class EchoMonitor {
               Callback<const EchoState&> on_change);
 
  private:
+  static constexpr size_t kLossHistorySize = 128;
+
   struct Path {
     EchoChannel* channel;
     bool is_echo_expected;
@@ -39,6 +45,11 @@ class EchoMonitor {
     std::optional<TimePoint> echoed_time;  // When the newest echoed datagram was sent.
     InactivityTimer inactivity;
     std::optional<TimePoint> expiry_time;
+    std::bitset<kLossHistorySize> missed_echoes;  // One bit per tick. Bit 0 is the latest.
+
+    [[nodiscard]] bool has_heavy_loss() const {
+      return 2 * missed_echoes.count() > kLossHistorySize;
+    }
   };
 
   void handle_tick();

@@ -100,6 +100,12 @@ bool HealthMonitor::is_partner_impaired() const {
   return partner_status_ && !partner_status_->health().network_impairment().empty();
 }
 
+bool HealthMonitor::is_partner_losing_packets() const {
+  if (!node_.partner.has_heavy_echo_loss()) return false;
+  const proto::PathSummary shelves = meter_.summarize_paths(PeerKind::kShelf);
+  return shelves.active_count() >= kShelfMajority && shelves.unsound_count() == 0;
+}
+
 std::string HealthMonitor::describe_mirror_failure() const {
   if (const auto& partner = node_.partner.get_status();
       partner && !partner->health().journal_failure().empty()) {
@@ -255,7 +261,8 @@ void HealthMonitor::start_probe() {
 Task<> HealthMonitor::run_probe() {
   record_probe("health.bandwidth_probed");
   probe_pass_time_.reset();
-  const bool has_passed = co_await probe_shelf_bandwidth(node_.runtime, node_.shelves);
+  const bool has_passed =
+      co_await probe_shelf_bandwidth(node_.runtime, node_.shelves, *node_.running_probe_count);
   if (!has_passed) co_return;
   probe_pass_time_ = node_.runtime.get_time();
   probe_retry_time_.reset();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "ha/detection/impairment.h"
 #include "ha/detection/partner_monitor.h"
 #include "ha/detection/path_meter.h"
@@ -27,6 +29,8 @@ class HealthMonitor {
     std::function<bool()> is_in_sync;  // Of an owner.
     // True if only the mirror keeps the records up to the offset from being committed.
     std::function<bool(uint64_t)> is_waiting_for_mirror;
+    // See probe_shelf_bandwidth().
+    std::shared_ptr<std::atomic<size_t>> running_probe_count;
   };
 
   explicit HealthMonitor(Dependencies dependencies);
@@ -41,6 +45,9 @@ class HealthMonitor {
     return meter_.summarize_paths(PeerKind::kPartner).unsound_count() > 0;
   }
   [[nodiscard]] bool is_partner_impaired() const;
+  // True if the partner's datagrams are lost on both networks, and this controller's paths to the
+  // shelves show that the cause is neither here nor in a part of the network that both share.
+  [[nodiscard]] bool is_partner_losing_packets() const;
   // Return why an owner must not, or had better not, use the mirror, or an empty string.
   [[nodiscard]] std::string describe_mirror_failure() const;
   [[nodiscard]] std::string describe_slow_mirror() const;

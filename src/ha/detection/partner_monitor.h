@@ -71,6 +71,7 @@ class PartnerMonitor {
   [[nodiscard]] bool is_link_silent() const;
   // For how long the link has been silent. Nullopt unless the main network is silent too.
   [[nodiscard]] std::optional<Duration> get_node_silence() const;
+  [[nodiscard]] bool has_heavy_echo_loss() const { return echo_.has_heavy_loss; }
   // The silence after which the partner or the pair link counts as failed.
   [[nodiscard]] Duration get_peer_timeout() const;
   // The same for a TCP connection alone, which retransmissions and a busy event loop also delay.

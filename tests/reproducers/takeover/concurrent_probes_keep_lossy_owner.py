@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """An owner that loses 20% of its packets hands its pools to a capable partner after about 5 s.
 
 Case: default settings. Controller a owns 8 pools with a light load, and loses 20% of its packets on

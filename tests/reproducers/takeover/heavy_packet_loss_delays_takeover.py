@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 # Extended: it takes minutes.
 """After one failure in an in_sync pool, requests stall for at most 15 s. An owner that loses 20% of
 its packets or more loses its pools after about 5 s.
