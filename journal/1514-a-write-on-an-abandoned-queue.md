@@ -9,13 +9,13 @@ Linux always abandons all queues.
 follow the command by a round trip.
 
 **Fix.** `WriteHistory` keeps an association's last 4,096 writes. A write gets Internal Path Error if, since its queue was last known to be in use,
-another queue has sent an equal write and a different one has overlapped that, or the history is incomplete. Repeating the write, or sending more
+another queue has sent an equal write and a different one has overlapped that. Repeating the write, or sending more
 commands than the queue holds, shows that the queue is in use. To refuse all data in capsules instead would cost every small write a round trip.
 
 **Tests.** `write_of_abandoned_nvme_queue_lands_late.py`, `AWriteThatMayBeTheOriginalOfARetryMustBeRepeated` and
-`OnlyAnIdleQueueMustRepeatAWriteAfterTheHistoryHasOverflowed`.
+`AnOverflowOfTheHistoryRefusesNoWrite`.
 
-**Cost.** With several queues: one XXH3 pass for each write, about 270 KiB for each association, and one retry on a rarely used queue for each 4,096
-writes of the others.
+**Cost.** With several queues: one XXH3 pass for each write and about 270 KiB for each association.
 
 **Left.** A write is refused at most twice in a row on one queue, so that concurrent equal writes cannot exhaust the host's retries.
+An original that arrives more than 4,096 writes after its retry is applied.

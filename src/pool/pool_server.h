@@ -36,7 +36,10 @@ class PoolServer {
   bool handle_request(const RequestContext& context, RequestPayload payload);
   // Drops the connection's requests that still wait for admission. Each is answered with kCancelled
   // after the call has returned, and is not charged to its volume's limit.
-  void cancel_requests(uint64_t connection_id) { scheduler_.cancel_requests(connection_id); }
+  void cancel_requests(uint64_t connection_id) {
+    write_path_.record_cancellation(connection_id);
+    scheduler_.cancel_requests(connection_id);
+  }
   // The committed position or the confirmed check ID has advanced.
   void handle_replication_progress();
 

@@ -54,12 +54,11 @@ bool WriteHistory::admit_command(QueueState& queue, std::span<const HostRequest>
 }
 
 bool WriteHistory::may_be_late(const QueueState& queue, const Write& write) const {
-  if (queue.confirmed_time < get_forgotten_time()) return true;
   const auto last_time = last_times_.find(write.digest);
   if (last_time == last_times_.end() || last_time->second <= queue.confirmed_time) return false;
   bool has_possible_retry = false;
-  for (size_t index = queue.confirmed_time - get_forgotten_time(); index < writes_.size();
-       ++index) {
+  const LogicalTime start_time = std::max(queue.confirmed_time, get_forgotten_time());
+  for (size_t index = start_time - get_forgotten_time(); index < writes_.size(); ++index) {
     const Write& other = writes_[index];
     if (other.digest == write.digest) {
       has_possible_retry |= other.queue_index != queue.index;

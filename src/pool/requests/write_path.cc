@@ -131,7 +131,10 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context, Byte
     return AdmissionResult::kAdmitted;
   }
   if (*space != AdmissionResult::kAdmitted) return *space;
-  if (comparison) append_comparison(*comparison);
+  if (comparison) {
+    append_comparison(*comparison);
+    record_connection(*comparison, context.connection_id);
+  }
   if (access.get_claims().is_new_writer(request.volume_id, request.client_id)) {
     audit_change(context, fmt::format("attach {} by writing", (*volume)->name()));
   }
@@ -177,10 +180,40 @@ void WritePath::append_comparison(const proto::AppliedComparison& comparison) {
   PAIRSTORE_CHECK(writer_.append_command({}, command));
 }
 
+void WritePath::record_connection(const proto::AppliedComparison& comparison,
+                                  uint64_t connection_id) {
+  if (connection_ids_.size() >= pruning_threshold_) {
+    absl::erase_if(connection_ids_, [this](const auto& entry) {
+      return !state_.get_comparisons().has_request(entry.first);
+    });
+    pruning_threshold_ = (2 * connection_ids_.size()) + ComparisonHistory::kMaxCountPerHost;
+  }
+  connection_ids_[SessionRequestId{comparison.client_id(), comparison.sequence_number()}] =
+      connection_id;
+}
+
+void WritePath::record_cancellation(uint64_t connection_id) {
+  absl::erase_if(connection_ids_,
+                 [connection_id](const auto& entry) { return entry.second == connection_id; });
+}
+
+bool WritePath::may_be_retry(const RequestContext& context,
+                             const proto::AppliedComparison& original) const {
+  const auto entry =
+      connection_ids_.find(SessionRequestId{original.client_id(), original.sequence_number()});
+  if (entry == connection_ids_.end()) return true;
+  // The pool session of an NVMe host is one association. That of an iSCSI host spans its sessions.
+  const bool is_write_of_association = context.request.opcode != HostOpcode::kCompareAndWrite &&
+                                       get_initiator_id(context) == kNvmeInitiatorId &&
+                                       original.client_id() == context.request.client_id;
+  return entry->second != context.connection_id && !is_write_of_association;
+}
+
 bool WritePath::try_refuse_retry(const RequestContext& context, proto::AppliedComparison comparison,
                                  bool is_miscompare) {
   const proto::AppliedComparison* original = state_.get_comparisons().find_equal(comparison);
   if (original == nullptr || (!is_miscompare && !original->is_overwritten())) return false;
+  if (!may_be_retry(context, *original)) return false;
   // The refusal replaces the original's entry, because its reply can be lost too.
   comparison.set_is_overwritten(true);
   append_comparison(comparison);

@@ -36,6 +36,8 @@ class WritePath {
   // returned false. A refused request counts as admitted. If the request must wait, the caller
   // retries after the next checkpoint, lookup of the SpaceAccount or change of the ComparisonTable.
   AdmissionResult try_execute(const RequestContext& context, ByteSpan payload);
+  // The host may retry the requests that connection_id has sent so far.
+  void record_cancellation(uint64_t connection_id);
 
   // True for a deletion, and for an administrator's session, which may be about to send one.
   [[nodiscard]] static bool is_for_deletion(const RequestContext& context, ByteSpan payload);
@@ -53,6 +55,10 @@ class WritePath {
   // Refuses a request that may be the retry of an applied one, if repeating that would be visible.
   bool try_refuse_retry(const RequestContext& context, proto::AppliedComparison comparison,
                         bool is_miscompare);
+  // False if the host still receives the status of original, so that it has no reason to retry.
+  [[nodiscard]] bool may_be_retry(const RequestContext& context,
+                                  const proto::AppliedComparison& original) const;
+  void record_connection(const proto::AppliedComparison& comparison, uint64_t connection_id);
   void append_comparison(const proto::AppliedComparison& comparison);
   [[nodiscard]] proto::AppliedComparison describe_comparison(const RequestContext& context,
                                                              const Volume& volume,
@@ -83,6 +89,9 @@ class WritePath {
   ExportTracker& exports_;
   ComparisonTable& comparisons_;
   PersistentReservationHandler& persistent_reservations_;
+  // Of the applied requests in the ComparisonHistory, until their connection cancels its requests.
+  absl::btree_map<SessionRequestId, uint64_t> connection_ids_;
+  size_t pruning_threshold_ = ComparisonHistory::kMaxCountPerHost;  // For connection_ids_.
   uint64_t duplicate_count_ = 0;
 };
 

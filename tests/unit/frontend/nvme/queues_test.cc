@@ -125,13 +125,12 @@ TEST_F(NvmeQueuesTest, AWriteThatMayBeTheOriginalOfARetryMustBeRepeated) {
   EXPECT_EQ(write_block(*other_queue, 'a'), kSuccess);
 }
 
-TEST_F(NvmeQueuesTest, OnlyAnIdleQueueMustRepeatAWriteAfterTheHistoryHasOverflowed) {
+TEST_F(NvmeQueuesTest, AnOverflowOfTheHistoryRefusesNoWrite) {
   const auto idle_queue = connect_io_queue(path_, 2);
   ASSERT_EQ(write_block(path_, 'a'), kSuccess);
   for (size_t count = 0; count < WriteHistory::kMaxWriteCount + 1; ++count) {
     ASSERT_EQ(write_block(path_, 'b'), kSuccess);
   }
-  EXPECT_EQ(write_block(*idle_queue, 'a'), kInternalPathError);
   EXPECT_EQ(write_block(*idle_queue, 'a'), kSuccess);
   EXPECT_EQ(write_block(*idle_queue, 'c'), kSuccess);
 }
