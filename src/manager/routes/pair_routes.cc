@@ -110,23 +110,10 @@ Status check_pair_is_empty(Manager& manager, const std::vector<PoolLocator>& poo
   return manager.catalog.synchronize_pools(pools, timeout);
 }
 
-// Frees the names of a lost pair's volumes, except those that another pool keeps for a move.
-Status release_names_of_removed_pairs(Manager& manager) {
-  constexpr Duration kCopyTimeout = std::chrono::seconds(1);
-  const Result<Membership> membership = manager.catalog.read_membership();
-  if (!membership) return forward_error(membership);
-  // The removal of the last pair that the cluster file lacks releases the names of all.
-  if (!membership->check_pairs_are_configured()) return {};
-  Status status = manager.catalog.delete_entries_of_removed_pools();
-  // A reconciler repeats it for the pools that are offline.
-  std::ignore = manager.catalog.copy_names(membership->list_member_pools(), kCopyTimeout);
-  return status;
-}
-
 Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
   const std::string& name = request.parameters.at("name");
   const auto pools = find_pair_pools(manager.cluster_file.load_config(), name);
-  Status status = manager.catalog.update_membership(
+  const Status status = manager.catalog.update_membership(
       [&](Membership& membership) -> Status {
         const Membership previous = membership;
         const PairState state = std::exchange(membership.states[name], PairState::kUnused);
@@ -143,9 +130,7 @@ Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
                           format_pair_state(state));
       },
       request.id);
-  if (status) status = confirm_membership(manager, request);
-  if (status && !pools) status = release_names_of_removed_pairs(manager);
-  return make_status_response(status);
+  return make_status_response(status ? confirm_membership(manager, request) : status);
 }
 
 Result<ApiResponse> rebuild_catalog(Manager& manager, const ApiRequest& request) {
