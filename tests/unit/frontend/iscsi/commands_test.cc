@@ -312,6 +312,7 @@ TEST_F(IscsiBufferTest, LargeTransfersBeyondTheMemoryBudgetAllComplete) {
   write.max_immediate_size = 64 * kKiB;
   const std::array paths{log_in(), log_in(), log_in()};
   std::vector<uint32_t> tags;
+  tags.reserve(kCommandCount * paths.size());
   for (size_t index = 0; index < kCommandCount * paths.size(); ++index) {
     tags.push_back(paths[index % paths.size()]->submit_command(write));
   }
