@@ -134,7 +134,7 @@ def test_one_log_disk_is_lost_with_the_power(
         path.with_suffix(".old").rename(path)
     pair.throttle_shelves("0")
     pair.start_nodes(*SHELVES, *CONTROLLERS)
-    pair.cluster.continue_without(OWNER)
+    pair.cluster.continue_without(OWNER, is_wait_required=False)
     pair.restore_redundancy()
     load.verify(is_service_promised=False)
 

@@ -1,0 +1,11 @@
+# A program hangs in `exit()`
+
+A model that had not written the code found it.
+It loads OpenSSL before the library, and a destructor joins a thread that is in `write()`. Before fb444bc8 such a program could
+crash at its exit instead.
+
+**Cause.** `client_thread.cc` stops without running the callbacks of pending requests.
+
+**Fix.** None yet.
+
+**Test.** `tests/reproducers/clients/exit_handler_deadlocks_blocking_write.py`, which is expected to fail.
