@@ -29,7 +29,11 @@ Result<ApiResponse> describe_session(Manager&, const ApiRequest& request) {
 std::vector<Route> list_console_routes() {
   return {{"GET", "/", Role::kAnonymous, get_page},
           {"GET", "/console/{name}", Role::kAnonymous, get_asset},
-          {"GET", "/v1/session", Role::kReadOnly, describe_session}};
+          {.method = "GET",
+           .path = "/v1/session",
+           .required_role = Role::kReadOnly,
+           .handle = describe_session,
+           .is_for_recovery = true}};
 }
 
 }  // namespace pairstore
