@@ -144,6 +144,19 @@ def test_device_errors_and_detach(cluster, guest):
     guest.run("cmp -n 4096 /dev/nbd0 /dev/zero; echo writable >/dev/nbd0")
 
 
+@on_both_kernels
+def test_attach_waits_for_a_process_that_probes_the_device(cluster, guest):
+    guest.run("modprobe nbd")
+    probe = GuestProcess(guest, "probe", "sh -c 'echo open; exec sleep 1000' 3</dev/nbd0")
+    probe.wait_for_output("open")
+    gateway = GuestProcess(
+        guest, "gateway", make_attach_command(cluster, "records --device /dev/nbd0"))
+    gateway.wait_until("dmesg | grep -q 'nbd0 already in use'")
+    probe.send_signal("KILL")
+    gateway.wait_for_output("serving records on /dev/nbd0")
+    guest.run("cmp -n 4096 /dev/nbd0 /dev/zero")
+
+
 @pytest.mark.extended
 @on_both_kernels
 def test_long_outages_cause_no_error(cluster, guest):

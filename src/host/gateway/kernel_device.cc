@@ -13,6 +13,7 @@
 #include <fstream>
 #include <future>
 #include <limits>
+#include <thread>
 
 #include "runtime/linux/errno_error.h"
 
@@ -26,6 +27,9 @@ constexpr std::chrono::seconds kDeadConnectionTimeout = std::chrono::years(100);
 // default after 30 s. It also logs each expiry, so this exceeds the longest takeover.
 constexpr std::chrono::milliseconds kResendInterval(3000);
 constexpr std::chrono::seconds kOpenTimeout(2);
+// The driver refuses to connect a device that any process has open, as udev does to probe it.
+constexpr std::chrono::seconds kBusyTimeout(30);
+constexpr std::chrono::milliseconds kBusyRetryInterval(250);
 
 // The driver sends in the context of the process that submits a request. If the socket is full, a
 // signal interrupts the send. Without commit 8337b029f788 of Linux, an I/O scheduler then gives the
@@ -118,7 +122,7 @@ Status KernelDevice::configure_device(const std::string& backend,
   if (status) status = maximize_send_buffer(connection);
   if (!status) return status;
   // With NBD_ATTR_TIMEOUT or a second connection, the timer's expiry would close the connection.
-  return send_command(NBD_CMD_CONNECT, backend, [&](nl_msg* message) {
+  const auto add_attributes = [&](nl_msg* message) {
     nla_put_u64(message, NBD_ATTR_SIZE_BYTES, connection.size_bytes);
     nla_put_u64(message, NBD_ATTR_BLOCK_SIZE_BYTES, kSectorSize);
     // An answered write is durable, so the kernel can complete a flush by itself.
@@ -126,7 +130,16 @@ Status KernelDevice::configure_device(const std::string& backend,
                 connection.export_flags & ~uint64_t{NBD_FLAG_SEND_FLUSH});
     nla_put_u64(message, NBD_ATTR_DEAD_CONN_TIMEOUT, kDeadConnectionTimeout.count());
     add_socket_attribute(message, connection);
-  });
+  };
+  const auto deadline = std::chrono::steady_clock::now() + kBusyTimeout;
+  while (true) {
+    status = send_command(NBD_CMD_CONNECT, backend, add_attributes);
+    if (status || status.error().code != ErrorCode::kUnavailable || read_backend() ||
+        std::chrono::steady_clock::now() >= deadline) {
+      return status;
+    }
+    std::this_thread::sleep_for(kBusyRetryInterval);
+  }
 }
 
 Status KernelDevice::replace_connection(const std::string& backend,
@@ -189,6 +202,11 @@ Status KernelDevice::send_command(uint8_t command, const std::string& backend,
   // libnl stops at the first message, which for this command is a reply that precedes the ACK.
   if (result >= 0 && command == NBD_CMD_CONNECT) result = nl_wait_for_ack(command_socket_.get());
   if (result >= 0) return {};
+  if (result == -NLE_BUSY) {
+    return make_error(ErrorCode::kUnavailable,
+                      "cannot configure {0}: another process has it open; see 'fuser {0}'",
+                      get_path());
+  }
   return make_error(ErrorCode::kIoError, "the nbd driver refused to configure {}: {}; see 'dmesg'",
                     get_path(), nl_geterror(result));
 }
