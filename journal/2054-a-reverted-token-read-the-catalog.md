@@ -11,7 +11,7 @@ Only the routes for administrators needed a pool's confirmation.
 
 ## Fix
 
-Every route needs it, except status, events, host paths, pool creation, takeover and giveback.
+Every route needs it, except status, events, host paths, the volume list, console sign-in, pool creation, takeover and giveback.
 
 ## Test
 
@@ -19,4 +19,4 @@ In `tests/reproducers/manager`: `reverted_token_reads_while_no_pool_answers.py`.
 
 ## Cost and limits
 
-Those six routes still accept such a token. A reverted manager's state equals that of an outage before the revocation, in which they must work.
+Those routes still accept such a token. A reverted manager's state equals that of an outage before the revocation, in which they must work.

@@ -266,7 +266,11 @@ Result<ApiResponse> list_locations(Manager& manager, const ApiRequest&) {
 }  // namespace
 
 std::vector<Route> list_volume_routes() {
-  return {{"GET", "/v1/volumes", Role::kReadOnly, list_volumes},
+  return {{.method = "GET",
+           .path = "/v1/volumes",
+           .required_role = Role::kReadOnly,
+           .handle = list_volumes,
+           .is_for_recovery = true},
           {"POST", "/v1/volumes", Role::kAdministrator, create_volume},
           {"GET", "/v1/volumes/{name}", Role::kReadOnly, show_volume},
           {"DELETE", "/v1/volumes/{name}", Role::kAdministrator, delete_volume},
