@@ -122,14 +122,16 @@ def test_mapping_limit(cluster):
 
 
 @pytest.mark.cluster_settings(STALL_TOLERANT_SETTINGS)
-def test_limit_of_a_moving_volumes_mappings(cluster):
+def test_move_keeps_mappings_that_exceed_one_command(cluster):
     create_volumes(cluster, 2)
     cluster.run("catalog", "rebuild")
     map_volumes(cluster, 2, 230)
     map_volumes(cluster, 1, 250)
-    expect_refusal(
-        cluster, "unmap some hosts", "volume", "move", make_name("v", 0), "--to", "pair0-b")
-    cluster.run("volume", "move", make_name("v", 1), "--to", "pair0-b")
+    for index, host_count in enumerate((250, 230)):
+        volume = make_name("v", index)
+        cluster.run("volume", "move", volume, "--to", "pair0-b")
+        report = cluster.run_json("volume", "show", volume)
+        assert (report["pool"], len(report["hosts"])) == ("pair0-b-pool0", host_count)
 
 
 def test_mapping_limit_of_a_small_pool_counts_removals_and_moves(unstarted_cluster):

@@ -11,6 +11,7 @@ from harness.disk_files import has_contents
 from harness.gateway import Gateway
 from harness.redundancy import wait_for_redundancy
 from harness.releases import build_release
+from harness.waiting import wait_until
 from harness.writer import VerifyingWriter
 
 POOL = "pair0-a-pool0"
@@ -117,6 +118,9 @@ def test_disks_are_preallocated_when_they_are_created_or_grown(unstarted_cluster
     list_sparse_disks()[0].unlink()
     cluster.run_dev("up", "--set", "shelf.preallocate=true")
     wait_for_redundancy(cluster)
+    # An empty pool has no degraded bytes while it adopts the new disk.
+    wait_until(lambda: {disk["state"] for disk in cluster.run_json("disk", "list")["disks"]}
+               == {"online"}, "every disk is online")
     assert len(list_sparse_disks()) == 11
     cluster.run("disk", "grow")
     assert list_sparse_disks() == []

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """The other processes of a writer may write too, and a move changes no claim.
 
 One machine writes a volume over iSCSI and logs out, as a move requires. After the move it uses
