@@ -34,7 +34,7 @@ void HostNotifier::notify_pool(CredentialId credential_id, bool is_departure) {
 void HostNotifier::close_ready_sessions() {
   std::erase_if(notifications_, [this](const auto& entry) {
     const auto& [session, is_departure] = entry.second;
-    if (!session->can_submit()) return false;
+    if (!session->is_ready()) return false;
     session->close(/*is_final=*/is_departure && !has_session_(entry.first));
     return true;
   });

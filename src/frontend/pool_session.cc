@@ -4,6 +4,16 @@
 #include "protocol/host_rules.h"
 
 namespace pairstore {
+namespace {
+
+constexpr Duration kMaxReadDelay = std::chrono::seconds(1);
+
+bool needs_ready_session(HostOpcode opcode) {
+  return opcode != HostOpcode::kRead && opcode != HostOpcode::kMapAllocation &&
+         opcode != HostOpcode::kConfirmState;
+}
+
+}  // namespace
 
 PoolSession::PoolSession(Options options)
     : options_(std::move(options)), channel_(open_channel()) {}
@@ -27,6 +37,12 @@ void PoolSession::open() {
   // The channel does not accept a request while it sends a reply.
   step_timer_ = options_.clock.create_timer(
       [this] { client_id_ == 0 ? request_session() : fence_earlier_sessions(); });
+  release_timer_ = options_.clock.create_timer([this] { release_held_requests(); });
+  delay_timer_ = options_.clock.create_timer([this] {
+    is_open_delayed_ = !is_ready_;
+    if (is_open_delayed_) options_.on_change();
+  });
+  delay_timer_->start(kMaxReadDelay);
   request_session();
 }
 
@@ -56,6 +72,7 @@ void PoolSession::fence_earlier_sessions() {
   command.mutable_fence_earlier_sessions();
   submit_message(HostOpcode::kCommand, command, [this](ByteSpan /*reply*/) {
     is_ready_ = true;
+    if (!held_requests_.empty()) release_timer_->start(Duration::zero());
     options_.on_change();
   });
 }
@@ -63,12 +80,42 @@ void PoolSession::fence_earlier_sessions() {
 void PoolSession::cancel_requests() {
   channel_->cancel_requests();
   for (const auto& [account, channel] : channels_by_account_) channel->cancel_requests();
+  cancel_held_requests(/*account=*/nullptr);
+}
+
+void PoolSession::cancel_requests(const MemoryAccount& account) {
+  get_channel(&account).cancel_requests();
+  cancel_held_requests(&account);
+}
+
+void PoolSession::cancel_held_requests(const MemoryAccount* account) {
+  for (HeldRequest& held : held_requests_) {
+    held.is_cancelled |= account == nullptr || held.account == account;
+  }
+  if (!held_requests_.empty()) release_timer_->start(Duration::zero());
+}
+
+void PoolSession::release_held_requests() {
+  for (auto entry = held_requests_.begin(); entry != held_requests_.end();) {
+    if (!entry->is_cancelled && !is_ready_) {
+      ++entry;
+      continue;
+    }
+    HeldRequest held = std::move(*entry);
+    entry = held_requests_.erase(entry);
+    if (held.is_cancelled) {
+      handle_reply(held.request, make_error(ErrorCode::kCancelled, "the request was cancelled"));
+    } else {
+      send_request(held.request, std::move(held.payload), held.account);
+    }
+    held.account->remove_held_request(get_request_bytes(held.request));
+  }
 }
 
 void PoolSession::remove_account(const MemoryAccount& account) {
-  const auto entry = channels_by_account_.extract(&account);
-  if (entry.empty()) return;
-  entry.mapped()->cancel_requests();
+  held_requests_.remove_if(
+      [&account](const HeldRequest& held) { return held.account == &account; });
+  if (const auto entry = channels_by_account_.extract(&account)) entry.mapped()->cancel_requests();
   absl::erase_if(pending_requests_,
                  [&account](const auto& request) { return request.second.account == &account; });
 }
@@ -108,7 +155,6 @@ void PoolSession::confirm_partner_path() {
 void PoolSession::submit_request(HostRequest request, RequestPayload payload,
                                  MemoryAccount* account, ReplyCallback on_reply,
                                  TrackingCallback on_tracked_reply) {
-  request.client_id = client_id_;
   // Nothing is resent, so the pool needs to keep no result, and no request waits for an older one.
   request.first_unanswered = request.sequence_number = next_sequence_number_++;
   PAIRSTORE_CHECK(validate_host_request(request, payload.get_bytes()));
@@ -116,6 +162,19 @@ void PoolSession::submit_request(HostRequest request, RequestPayload payload,
                                                 .on_reply = std::move(on_reply),
                                                 .on_tracked_reply = std::move(on_tracked_reply)};
   if (account != nullptr) account->add_request(get_request_bytes(request));
+  if (account != nullptr && needs_ready_session(request.opcode) &&
+      (!is_ready_ || !held_requests_.empty())) {
+    account->add_held_request(get_request_bytes(request));
+    payload.retain();
+    held_requests_.push_back({request, std::move(payload), account});
+  } else {
+    send_request(request, std::move(payload), account);
+  }
+}
+
+void PoolSession::send_request(HostRequest request, RequestPayload payload,
+                               MemoryAccount* account) {
+  request.client_id = client_id_;
   if (get_channel(account).submit_request(request, std::move(payload)) && account != nullptr) {
     pending_requests_.at(request.sequence_number).is_limited = true;
     account->remove_request(get_request_bytes(request));
@@ -141,6 +200,9 @@ void PoolSession::handle_reply(const HostRequest& request, const Result<ByteSpan
 
 void PoolSession::abort_requests() {
   cancel_requests();  // An isolated owner still has them.
+  for (const HeldRequest& held : std::exchange(held_requests_, {})) {
+    held.account->remove_held_request(get_request_bytes(held.request));
+  }
   const Result<ByteSpan> result = make_error(ErrorCode::kNotOwner, "the epoch has ended");
   for (auto& [sequence_number, request] : pending_requests_) request.on_reply(result);
 }

@@ -46,7 +46,7 @@ class PoolSession {
   void close(bool is_final);
   // The requests that the pool has not admitted yet fail with kCancelled.
   void cancel_requests();
-  void cancel_requests(const MemoryAccount& account) { get_channel(&account).cancel_requests(); }
+  void cancel_requests(const MemoryAccount& account);
   // For the end of one of the host's connections. Its requests that the pool has not admitted yet
   // are never executed, and none of its requests gets a reply. Not while the pool sends a reply.
   void remove_account(const MemoryAccount& account);
@@ -54,7 +54,10 @@ class PoolSession {
   // Tells the pool the boot ID with which the partner sees the host, if that is new.
   void confirm_partner_path();
 
-  [[nodiscard]] bool can_submit() const { return is_ready_; }
+  [[nodiscard]] bool is_ready() const { return is_ready_; }
+  // Also true if the session has waited for the journal for a while. Reads then start at once, and
+  // other requests when it is ready.
+  [[nodiscard]] bool can_submit() const { return is_ready_ || is_open_delayed_; }
   // 0 until the pool has opened the session.
   [[nodiscard]] ClientId get_client_id() const { return client_id_; }
   // Fills in the request ID. The request counts in account until its reply, unless account is null.
@@ -71,6 +74,17 @@ class PoolSession {
     TrackingCallback on_tracked_reply;
   };
 
+  struct HeldRequest {
+    HostRequest request;
+    RequestPayload payload;
+    MemoryAccount* account;
+    bool is_cancelled = false;
+  };
+
+  void send_request(HostRequest request, RequestPayload payload, MemoryAccount* account);
+  void release_held_requests();
+  // A null account selects all.
+  void cancel_held_requests(const MemoryAccount* account);
   std::unique_ptr<RequestChannel> open_channel();
   RequestChannel& get_channel(const MemoryAccount* account);
   void request_session();
@@ -85,10 +99,14 @@ class PoolSession {
   absl::flat_hash_map<const MemoryAccount*, std::unique_ptr<RequestChannel>> channels_by_account_;
   ClientId client_id_ = 0;
   bool is_ready_ = false;
+  bool is_open_delayed_ = false;
+  std::list<HeldRequest> held_requests_;  // Oldest first.
   uint64_t confirmed_partner_boot_id_ = 0;
   uint64_t next_sequence_number_ = 0;
   absl::btree_map<uint64_t, PendingRequest> pending_requests_;  // By sequence number.
   std::unique_ptr<Timer> step_timer_;
+  std::unique_ptr<Timer> delay_timer_;
+  std::unique_ptr<Timer> release_timer_;
 };
 
 }  // namespace pairstore

@@ -330,7 +330,7 @@ void Association::deactivate() {
 // host can retry them. Otherwise their outcome is unknown, which no completion can express. An
 // association that has submitted none stays, because Linux ignores a close while it connects.
 void Association::handle_serving_stop(bool is_handover) {
-  if (!is_handover && session_ && session_->can_submit()) {
+  if (!is_handover && session_ && session_->is_ready()) {
     close("this controller lost the pool, or is isolated");
   }
   admin_.release_unconfirmed_pages(/*is_confirmed=*/is_handover);

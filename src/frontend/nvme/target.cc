@@ -136,7 +136,7 @@ void Target::open_notification_session(CredentialId credential_id, bool is_depar
 void Target::close_notification_sessions() {
   std::erase_if(notification_sessions_, [this](const auto& entry) {
     const auto& [session, is_departure] = entry.second;
-    if (!session->can_submit()) return false;
+    if (!session->is_ready()) return false;
     const bool has_returned = std::ranges::any_of(
         std::views::values(associations_.get_associations()), [&entry](const Association& other) {
           return other.has_session() && other.get_host()->credential_id == entry.first;

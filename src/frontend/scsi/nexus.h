@@ -80,6 +80,10 @@ class Nexus {
   [[nodiscard]] bool awaits_path_checks() const {
     return addressed_unit_count_ < units_.size() || has_running_probe(kMaxProbeDuration);
   }
+  // True while the host can only read, because its session waits for the journal.
+  [[nodiscard]] bool awaits_pool_session() const {
+    return transport_.can_submit() && transport_.get_client_id() == 0;
+  }
   [[nodiscard]] bool has_reported_luns() const { return has_reported_luns_; }
   [[nodiscard]] bool is_checked() const {
     return !units_.empty() && checked_unit_count_ == units_.size();

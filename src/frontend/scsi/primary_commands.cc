@@ -137,6 +137,8 @@ void reserve_unit(Task& task, LogicalUnit& unit, ByteSpan /*data*/) {
     task.complete(make_invalid_field_response(1));
   } else if (unit.volume.is_read_only) {  // It would exclude the hosts that may write.
     task.complete(SenseCode::kWriteProtected);
+  } else if (task.get_nexus().awaits_pool_session()) {  // Its writer claims are still unknown.
+    task.complete({.status = StatusCode::kBusy});
   } else if (has_registrations(task) || !task.get_nexus().has_write_access(unit.volume_id)) {
     task.complete({.status = StatusCode::kReservationConflict});
   } else {

@@ -20,6 +20,10 @@ Status check_sender(const PoolState& state, const RequestContext& context) {
       }
       [[fallthrough]];
     case HostOpcode::kMapAllocation:
+      if (is_sessionless_read(context)) {
+        return state.get_access().check_credential(context.credential_id);
+      }
+      [[fallthrough]];
     case HostOpcode::kMoveQuery:
     case HostOpcode::kCommand:
     case HostOpcode::kKeepalive:

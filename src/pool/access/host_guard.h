@@ -9,4 +9,11 @@ namespace pairstore {
 // is its own. The rights to a volume are checked later, when the request leaves every queue.
 Status check_sender(const PoolState& state, const RequestContext& context);
 
+// A stock host can read while the record of its session waits for journal space.
+inline bool is_sessionless_read(const RequestContext& context) {
+  const HostRequest& request = context.request;
+  return context.is_from_stock_host && request.client_id == 0 &&
+         (request.opcode == HostOpcode::kRead || request.opcode == HostOpcode::kMapAllocation);
+}
+
 }  // namespace pairstore

@@ -1,5 +1,6 @@
 #include "pool/requests/read_path.h"
 
+#include "pool/access/host_guard.h"
 #include "pool/moves/move_queries.h"
 #include "pool/requests/allocation_map.h"
 #include "pool/requests/query_page.h"
@@ -125,7 +126,9 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
 
 Result<const Volume*> ReadPath::check_read(const RequestContext& context) const {
   const HostRequest& request = context.request;
-  Status status = state_.get_sessions().check_session(request.client_id);
+  Status status = is_sessionless_read(context)
+                      ? state_.get_access().check_credential(context.credential_id)
+                      : state_.get_sessions().check_session(request.client_id);
   if (status) {
     status = state_.get_access().check_mapping(context.credential_id, request.volume_id,
                                                /*is_write=*/false);

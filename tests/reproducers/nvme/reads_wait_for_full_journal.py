@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """After a takeover, an NVMe host's reads wait for space in a full journal.
 
 The data disks accept almost no writes, and one host fills the journal. A second NVMe host only

@@ -244,5 +244,51 @@ TEST_F(IscsiFailoverTest, ASilentSessionStopsBeingAPathAndIsClosedLater) {
   EXPECT_FALSE(home_->is_closed());
 }
 
+TEST_F(IscsiFailoverTest, HostsReadWhileTheirSessionsWaitForAFullJournal) {
+  administer([](proto::Command& command) {
+    command.mutable_access()->set_volume_name("data");
+    command.mutable_access()->set_is_shared(true);
+  });
+  std::vector<LoginOptions> logins;
+  for (size_t index = 0; index < 30; ++index) {
+    const proto::HostRecord host = register_host(fmt::format("host{}", index));
+    map_volume("data", host);
+    logins.push_back(make_login_options(cluster_.get_pool(), host));
+  }
+  const auto set_write_limit = [this](uint64_t bytes_per_second) {
+    for (size_t index = 0; index < kShelfCount; ++index) {
+      cluster_.get_shelf(index).set_data_write_limit(bytes_per_second);
+    }
+  };
+  const Path writer = log_in();
+  set_write_limit(kKiB);
+  for (uint64_t first_sector = 0;; first_sector += kBlockSize / kSectorSize) {
+    const uint32_t tag = writer->submit_command(make_write(first_sector, fill_bytes('a')));
+    if (!world_.run_until([&] { return writer->has_pdu(tag); }, seconds(20))) break;
+    ASSERT_EQ(wait_for_result(writer, tag).status, StatusCode::kGood);
+  }
+
+  // The first sessions use up the space that remains.
+  std::vector<Path> paths;
+  for (const LoginOptions& login : logins) {
+    const TimePoint start_time = process_.get_time();
+    paths.push_back(log_in(0, login));
+    ASSERT_EQ(execute(paths.back(), make_read(0, kBlockSize)).data, fill_bytes('a'));
+    ASSERT_LT(process_.get_time() - start_time, seconds(3));
+  }
+  const Path& path = paths.back();
+  EXPECT_EQ(execute(path, {.cdb = "16"}).status, StatusCode::kBusy);  // RESERVE(6).
+  const uint32_t aborted_tag = path->submit_command(make_write(8, fill_bytes('x')));
+  world_.run_for(seconds(1));
+  EXPECT_EQ(path->wait_for_pdu(path->submit_task_request(1, aborted_tag))->header.response, 0);
+  const uint32_t tag = submit_write(path, 'b');
+  EXPECT_EQ(execute(path, make_read(0, kBlockSize)).data, fill_bytes('a'));
+
+  set_write_limit(0);
+  EXPECT_EQ(wait_for_result(path, tag).status, StatusCode::kGood);
+  EXPECT_EQ(read_block_natively(), 'b');
+  EXPECT_EQ(read_natively(kBlockSize, kBlockSize), fill_bytes('a'));
+}
+
 }  // namespace
 }  // namespace pairstore::iscsi
