@@ -6,6 +6,6 @@ crash at its exit instead.
 
 **Cause.** `client_thread.cc` stops without running the callbacks of pending requests.
 
-**Fix.** None yet.
+**Fix.** The exit handler cancels all requests and `open_volume` calls before the loop ends. A request is either posted before that or refused.
 
-**Test.** `tests/reproducers/clients/exit_handler_deadlocks_blocking_write.py`, which is expected to fail.
+**Test.** `tests/reproducers/clients/exit_handler_deadlocks_blocking_write.py`.

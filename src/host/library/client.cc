@@ -53,14 +53,12 @@ class OpenVolume final : public Volume {
   // a split request alone, and would apply those inside the volume.
   template <typename Method, typename Extent>
   void post_request(Method method, uint64_t offset, Extent extent, CompletionCallback on_complete) {
-    if (Status status = thread_->check_process(); !status) {
-      on_complete(std::move(status));
-      return;
-    }
     const bool is_refused = is_read_only_ && !std::is_same_v<Extent, MutableByteSpan>;
     thread_->post([client = client_, id = id_, is_refused, size_bytes = size_bytes_, method, offset,
-                   extent, on_complete = std::move(on_complete)]() mutable {
-      if (is_refused) {
+                   extent, on_complete = std::move(on_complete)](Status loop_status) mutable {
+      if (!loop_status) {
+        on_complete(std::move(loop_status));
+      } else if (is_refused) {
         on_complete(make_error(ErrorCode::kReadOnly, "the volume is open read-only"));
       } else if (Status status = validate_volume_range(offset, get_length(extent), size_bytes);
                  !status) {
@@ -84,8 +82,13 @@ class OpenCluster final : public Cluster {
 
   Result<std::unique_ptr<Volume>> open_volume(const std::string& name, AttachMode mode) override {
     return thread_->wait_for_callback<std::unique_ptr<Volume>>([&](OpenCallback on_open) {
-      thread_->post([this, &thread = *thread_, name, mode, on_open = std::move(on_open)]() mutable {
-        thread.retain_task(find_and_open_volume(name, mode, std::move(on_open)));
+      thread_->post([this, &thread = *thread_, name, mode,
+                     on_open = std::move(on_open)](const Status& loop_status) mutable {
+        if (loop_status) {
+          thread.retain_task(find_and_open_volume(name, mode, std::move(on_open)));
+        } else {
+          on_open(forward_error(loop_status));
+        }
       });
     });
   }

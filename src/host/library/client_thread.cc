@@ -75,7 +75,9 @@ ClientThread::ClientThread(std::unique_ptr<UringRuntime> runtime, ClusterConfig 
       thread_([this] {
         runtime_->run();
         // A session that cannot be closed expires.
-        if (!is_exiting_) std::ignore = runtime_->run_task(client_.close_sessions());
+        std::ignore = runtime_->run_task(is_exiting_ ? client_.close_sessions(Duration::zero())
+                                                     : client_.close_sessions());
+        if (is_exiting_) tasks_.cancel_tasks();
         OPENSSL_thread_stop();
         loop_end_.set_value();
       }) {
@@ -90,8 +92,23 @@ ClientThread::~ClientThread() {
   std::erase(get_thread_registry().threads, this);
 }
 
+void ClientThread::post(Callback<Status> callback) {
+  // In a forked child, exit_mutex_ may belong to a thread that does not exist.
+  if (check_process()) {
+    const std::scoped_lock lock(exit_mutex_);
+    if (!is_exiting_) {
+      runtime_->post([callback = std::move(callback)]() mutable { callback(Status()); });
+      return;
+    }
+  }
+  callback(check_process());
+}
+
 void ClientThread::stop_at_exit() {
-  is_exiting_ = true;
+  {
+    const std::scoped_lock lock(exit_mutex_);
+    is_exiting_ = true;
+  }
   runtime_->stop();
   if (!is_current_thread()) std::ignore = loop_end_.get_future().wait_for(kExitTimeout);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <future>
+#include <mutex>
 #include <thread>
 
 #include "base/task_set.h"
@@ -20,10 +21,10 @@ class ClientThread {
   // Fails in a forked child, which has no copy of the thread, and after stop_at_exit().
   // Thread-safe.
   [[nodiscard]] Status check_process() const;
-  // Ends the event loop without closing the sessions, and waits for that. Thread-safe.
+  // Ends the event loop after cancelling all requests, and waits for that. Thread-safe.
   void stop_at_exit();
-  // Thread-safe.
-  void post(Callback<> callback) { runtime_->post(std::move(callback)); }
+  // Runs callback on the event loop, or at once with the error of check_process(). Thread-safe.
+  void post(Callback<Status> callback);
 
   // Calls start with a callback, and blocks until the event loop calls that. Thread-safe.
   template <typename T, typename Start>
@@ -38,7 +39,11 @@ class ClientThread {
     start([promise = std::move(promise)](Result<T> result) mutable {
       promise.set_value(std::move(result));
     });
-    return future.get();
+    try {
+      return future.get();
+    } catch (const std::future_error&) {
+      return forward_error(check_process());  // stop_at_exit() has cancelled the callback's task.
+    }
   }
 
   // get_client() and retain_task() are for the event loop's thread only.
@@ -51,6 +56,7 @@ class ClientThread {
   }
 
   uint64_t creation_fork_count_;
+  std::mutex exit_mutex_;  // Orders post() and the change of is_exiting_.
   std::atomic<bool> is_exiting_ = false;
   std::promise<void> loop_end_;
   std::unique_ptr<UringRuntime> runtime_;

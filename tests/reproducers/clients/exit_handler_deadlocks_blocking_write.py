@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A program may exit with an open Cluster, and each request completes exactly once.
 
 A program links OpenSSL and loads a plug-in that links libpairstore. A worker thread writes through
