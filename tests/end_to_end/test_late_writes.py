@@ -115,3 +115,17 @@ def test_paused_gateway_stays_replaced_after_its_successors_session_has_expired(
             while not handle.aio_command_completed(cookie):
                 handle.poll(-1)
     assert read_block(cluster) == b"b" * BLOCK_SIZE
+
+
+@pytest.mark.parametrize("kind", ["registered", "cluster-file"])
+def test_killed_gateway_does_not_write_after_a_reader_has_started_on_its_socket(cluster, kind):
+    cluster.create_volume("data")
+    host = cluster if kind == "cluster-file" else make_host(cluster, "h1", kind)
+    with ControllerProxy(host) as proxy, Gateway(proxy.view, ["data"]) as first:
+        handle = start_delayed_write(proxy, first)
+        first.process.kill()
+        first.process.wait()
+        del handle
+        with Gateway(host, ["data"], "--read-only", socket_path=first.socket_path) as reader:
+            deliver_delayed_write(proxy)
+            assert reader.connect("data").pread(BLOCK_SIZE, 0) == b"a" * BLOCK_SIZE

@@ -38,6 +38,23 @@ Status fence_predecessor(const ClaimRequest& request, UringRuntime& runtime,
   return runtime.run_task(client->open_session());
 }
 
+// Makes the pool refuse the unanswered writes of a silent writer at this gateway's socket path. It
+// may be paused in another mount namespace, so it is suspended rather than fenced if possible.
+Status stop_predecessor_writes(const ClaimRequest& request, UringRuntime& runtime,
+                               PoolClient& client, const VolumeDescription& volume,
+                               WriterIdentity writer) {
+  writer.host_name = request.gateway.writer.host_name;  // The pool compares the credentials.
+  // A writer without a typed identity may be of release 0.1.0, which cannot be suspended.
+  if (writer != request.gateway.writer) return fence_predecessor(request, runtime, volume);
+  proto::Command command;
+  auto& attachment = *command.mutable_access()->mutable_attach_volume();
+  attachment.set_volume_id(volume.id);
+  attachment.set_is_resumption(true);  // It joins the writer's claim, and takes no new one.
+  const Status status = runtime.run_task(client.execute_command(command));
+  // After a refusal, only a fence is certain to stop the writes.
+  return status ? status : fence_predecessor(request, runtime, volume);
+}
+
 // By writer name, whether a gateway without a visible socket runs.
 using GatewayLiveness = std::map<std::string, bool>;
 
@@ -83,7 +100,8 @@ Result<VolumeDescription> claim_volume(const ClaimRequest& request, UringRuntime
     if (is_reader) {
       // The unanswered writes of a dead predecessor must not follow this gateway's start.
       if (writer.socket_path == request.gateway.writer.socket_path && !is_running(writer)) {
-        const Status status = fence_predecessor(request, runtime, *volume);
+        const Status status = stop_predecessor_writes(
+            request, runtime, client.get_volume_client(*volume), *volume, writer);
         if (!status) return forward_error(status);
       }
     } else if (request.mode == AttachMode::kDefault) {

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A read-only attach does not affect the volume's writer.
 
 Two containers each have their own directory at the same path. The writing gateway of the first is
