@@ -1,10 +1,11 @@
 # A gateway restart refuses a forking server
 
 A model that had not written the code found it.
-On a shared volume, its workers get EPERM. 6aebf492 caused it, and stays, because it prevents a lost write.
+On a shared volume, its workers get EPERM. 6aebf492 caused it.
 
 **Cause.** `reconnect_guard.cc` takes every child of a listening process for a proxy.
 
-**Fix.** None yet.
+**Fix.** A child relays only if it holds a connected socket with an address, as an accepted one has. Otherwise the replies that it has read
+count as read. A worker that also holds a network connection still counts as a proxy, because nothing shows that it relays nothing.
 
-**Test.** `tests/reproducers/clients/gateway_restart_refuses_forking_server.py`, which is expected to fail.
+**Test.** `tests/reproducers/clients/gateway_restart_refuses_forking_server.py`.

@@ -2,11 +2,14 @@
 
 import contextlib
 import dataclasses
+import fcntl
 import os
 import signal
+import struct
 import subprocess
 import sys
 import tempfile
+import termios
 from pathlib import Path
 
 import nbd
@@ -17,6 +20,8 @@ from harness.gateway import Gateway
 from harness.machines import make_machine
 from harness.waiting import wait_until
 
+REPLY_SIZE = 16
+DIGEST_COUNT_INDEX = 14  # In a line of SOCKET.clients.
 REFUSAL = "the default export was volume 'data'"
 # Makes each connection from a new child, which exits without a disconnect. The parent has sockets
 # that do not listen, and with an address family as its argument, one that does.
@@ -179,6 +184,42 @@ def test_drained_client_of_a_shared_volume_resumes_unless_its_host_was_unmapped(
         with Gateway(host, ["data"], socket_path=socket_path) as gateway:
             with pytest.raises(nbd.Error) if is_remapped else contextlib.nullcontext():
                 gateway.connect("data").pwrite(b"b" * BLOCK_SIZE, 0)
+
+
+@pytest.mark.parametrize("write_count, is_reply_read", [(1, True), (1, False), (8, False)])
+@pytest.mark.parametrize("other_write", ["none", "before-crash", "after-crash", "other-gateway"])
+def test_client_may_not_resend_a_write_that_another_process_may_have_overwritten(
+    cluster, start_on_socket, other_write, write_count, is_reply_read
+):
+    def run_other_process(gateway, operation):
+        subprocess.run(["qemu-io", "-f", "raw", "-c", f"{operation} 0 4k", gateway.get_uri("data")],
+                       check=True, stdout=subprocess.DEVNULL)
+
+    def count_unread_bytes(handle):
+        return struct.unpack("i", fcntl.ioctl(handle.aio_get_fd(), termios.FIONREAD, bytes(4)))[0]
+
+    def has_unconfirmed_write(gateway):
+        lines = Path(f"{gateway.socket_path}.clients").read_text().split("\n")[1:]
+        return any(line.split()[DIGEST_COUNT_INDEX] != "0" for line in lines if line)
+
+    with contextlib.ExitStack() as stack:
+        with start_on_socket("data") as gateway:
+            handle = gateway.connect("data")
+            for index in range(write_count):
+                handle.aio_pwrite(nbd.Buffer(BLOCK_SIZE), index * BLOCK_SIZE)
+            wait_until(lambda: count_unread_bytes(handle) == write_count * REPLY_SIZE)
+            while is_reply_read and handle.aio_in_flight():
+                handle.poll(-1)
+            wait_until(lambda: has_unconfirmed_write(gateway) != is_reply_read)
+            run_other_process(gateway, "write" if other_write == "before-crash" else "read")
+            gateway.process.kill()
+        if other_write == "other-gateway":
+            run_other_process(stack.enter_context(Gateway(cluster, ["data"])), "write")
+        with start_on_socket("data") as gateway:
+            run_other_process(gateway, "write" if other_write == "after-crash" else "read")
+            is_admitted = is_reply_read or other_write == "none"
+            with contextlib.nullcontext() if is_admitted else pytest.raises(nbd.Error):
+                gateway.connect("data").pwrite(bytes(BLOCK_SIZE), (write_count - 1) * BLOCK_SIZE)
 
 
 def test_client_file_of_version_1_protects_the_default_export(cluster, start_on_socket):

@@ -6,8 +6,10 @@
 #include <fstream>
 
 #include "host/gateway/client_file_index.h"
+#include "host/gateway/client_file_writer.h"
 #include "host/gateway/export_connection.h"
 #include "host/gateway/process_info.h"
+#include "host/nbd/write_digest.h"
 #include "runtime/linux/errno_error.h"
 
 namespace pairstore {
@@ -24,18 +26,50 @@ bool may_be_running(const ClientRecord& client) {
   return read_process_start_time(client.process_id) == client.start_time;
 }
 
-bool have_same_process_and_export(const ClientRecord& first, const ClientRecord& second) {
-  return first.process_id == second.process_id && first.start_time == second.start_time &&
-         first.is_default_export == second.is_default_export &&
-         (first.is_default_export || first.volume_name == second.volume_name);
+bool have_same_process_and_export(const ClientRecord& earlier, const ClientRecord& client) {
+  // An external process that could not be identified may be any.
+  const bool has_same_start =
+      earlier.start_time == client.start_time ||
+      (client.process_id == 0 &&
+       (client.pidfs_inode == 0 || client.pidfs_inode == earlier.start_time));
+  return earlier.process_id == client.process_id && has_same_start &&
+         earlier.is_default_export == client.is_default_export &&
+         (earlier.is_default_export || earlier.volume_name == client.volume_name);
+}
+
+// True if the unconfirmed writes of writer may change what those of client have written.
+bool may_overwrite(const ClientRecord& writer, const ClientRecord& client) {
+  const std::set<uint64_t>& digests = writer.unconfirmed_digests;
+  const bool is_same_write = digests == client.unconfirmed_digests && digests.size() == 1 &&
+                             !digests.contains(nbd::kAnyWriteDigest);
+  return !digests.empty() && !client.unconfirmed_digests.empty() && !is_same_write &&
+         writer.volume_name == client.volume_name;
 }
 
 std::string format_client_record(const ClientRecord& client, size_t connection_count) {
-  return fmt::format("{} {} {} {} {} {} {} {:d} {} {:d} {} {:d}\n", client.boot_id,
-                     client.process_id, client.start_time, client.volume_name, client.volume_uuid,
-                     client.content_id, client.writers.change_count, client.is_default_export,
-                     connection_count, client.writers.has_other_writer,
-                     std::to_underlying(client.usage), client.is_drained);
+  std::string line = fmt::format(
+      "{} {} {} {} {} {} {} {:d} {} {:d} {} {:d} {:d} {:d} {}", client.boot_id, client.process_id,
+      client.start_time, client.volume_name, client.volume_uuid, client.content_id,
+      client.writers.change_count, client.is_default_export, connection_count,
+      client.writers.has_other_writer, std::to_underlying(client.usage), client.is_drained,
+      client.writers.has_other_local_writer, client.may_be_overwritten,
+      client.unconfirmed_digests.size());
+  for (const uint64_t digest : client.unconfirmed_digests) line += fmt::format(" {}", digest);
+  return line + '\n';
+}
+
+// Reads the fields that follow the first nine.
+void read_write_state(std::istream& file, ClientRecord& client) {
+  unsigned usage = 0;
+  size_t digest_count = 0;
+  if (file >> client.writers.has_other_writer >> usage >> client.is_drained >>
+      client.writers.has_other_local_writer >> client.may_be_overwritten >> digest_count) {
+    client.usage = static_cast<ClientUsage>(usage);
+  }
+  client.unconfirmed_digests.clear();
+  for (uint64_t digest = 0; digest_count > 0 && file >> digest; --digest_count) {
+    client.unconfirmed_digests.insert(digest);
+  }
 }
 
 // The files of earlier releases are not indexed, and are found only in the directory of own_path.
@@ -65,10 +99,7 @@ void ClientRegistry::load_records() {
   while (file >> client.boot_id >> client.process_id >> client.start_time >> client.volume_name >>
          client.volume_uuid >> client.content_id >> client.writers.change_count) {
     if (header != kFirstClientFileHeader) file >> client.is_default_export >> connection_count;
-    if (unsigned usage = 0; header == kClientFileHeader &&
-                            file >> client.writers.has_other_writer >> usage >> client.is_drained) {
-      client.usage = static_cast<ClientUsage>(usage);
-    }
+    if (header == kClientFileHeader) read_write_state(file, client);
     if (client.boot_id != boot_id_ || !may_be_running(client)) continue;
     earlier_counts_[client] += connection_count;
     if (header == kFirstClientFileHeader) {
@@ -134,18 +165,20 @@ Result<uint64_t> ClientRegistry::add_connection(const std::vector<ClientRecord>&
 }
 
 Status ClientRegistry::remove_connection(uint64_t connection_id, bool may_reconnect) {
+  sole_writer_ids_.erase(connection_id);
   if (!may_reconnect) {
     connections_.erase(connection_id);
     return save_records();
   }
   // The file stays as it is, because it does not distinguish open and interrupted connections.
-  std::erase_if(earlier_counts_, [](const auto& entry) { return !may_be_running(entry.first); });
+  remove_exited_processes();
   while (const auto node = connections_.extract(connection_id)) ++earlier_counts_[node.mapped()];
   return {};
 }
 
 Status ClientRegistry::close_idle_connection(uint64_t connection_id) {
-  std::erase_if(earlier_counts_, [](const auto& entry) { return !may_be_running(entry.first); });
+  sole_writer_ids_.erase(connection_id);
+  remove_exited_processes();
   while (const auto node = connections_.extract(connection_id)) {
     ClientRecord& client = node.mapped();
     if (!client.is_default_export || client.process_id == 0) continue;
@@ -178,12 +211,125 @@ Status ClientRegistry::record_drained_connection(uint64_t connection_id) {
   return has_changed ? save_records() : Status();
 }
 
+Status ClientRegistry::narrow_external_record(uint64_t connection_id) {
+  const auto entry = connections_.find(connection_id);
+  if (entry == connections_.end() || entry->second.pidfs_inode == 0) return {};
+  if (external_pidfds_.contains(entry->second.pidfs_inode)) {
+    entry->second.start_time = entry->second.pidfs_inode;
+  } else {
+    connections_.erase(entry);  // Its process has exited.
+  }
+  return save_records();
+}
+
+uint64_t ClientRegistry::add_external_process(FileDescriptor pidfd) {
+  remove_exited_processes();
+  const uint64_t inode = read_pidfs_inode(pidfd);
+  if (inode != 0) external_pidfds_[inode] = std::move(pidfd);
+  return inode;
+}
+
+void ClientRegistry::remove_exited_processes() {
+  std::erase_if(external_pidfds_,
+                [](const auto& entry) { return has_process_exited(entry.second); });
+  std::erase_if(earlier_counts_, [this](const auto& entry) {
+    const ClientRecord& client = entry.first;
+    const bool is_narrowed = client.pidfs_inode != 0 && client.start_time != 0;
+    return is_narrowed ? !external_pidfds_.contains(client.pidfs_inode) : !may_be_running(client);
+  });
+}
+
+std::set<pid_t> ClientRegistry::list_process_ids(uint64_t connection_id) const {
+  std::set<pid_t> process_ids;
+  const auto [begin, end] = connections_.equal_range(connection_id);
+  for (auto entry = begin; entry != end; ++entry) process_ids.insert(entry->second.process_id);
+  return process_ids;
+}
+
+bool ClientRegistry::is_other_process_writing(const ClientRecord& client) const {
+  return std::ranges::any_of(connections_, [&](const auto& entry) {
+    return entry.second.process_id != client.process_id && may_overwrite(entry.second, client) &&
+           !list_process_ids(entry.first).contains(client.process_id);
+  });
+}
+
+bool ClientRegistry::mark_overwritten_records(uint64_t writing_connection_id) {
+  const ClientRecord& writer = connections_.find(writing_connection_id)->second;
+  const std::set<pid_t> process_ids = list_process_ids(writing_connection_id);
+  const auto is_affected = [&](const ClientRecord& client) {
+    return !process_ids.contains(client.process_id) && may_overwrite(writer, client);
+  };
+  bool has_changed = false;
+  for (auto& [connection_id, client] : connections_) {
+    if (connection_id == writing_connection_id ? is_other_process_writing(client)
+                                               : is_affected(client)) {
+      sole_writer_ids_.erase(connection_id);
+      has_changed |= !std::exchange(client.may_be_overwritten, true);
+    }
+  }
+  for (const auto& [record, count] : std::exchange(earlier_counts_, {})) {
+    ClientRecord client = record;
+    if (is_affected(client)) has_changed |= !std::exchange(client.may_be_overwritten, true);
+    earlier_counts_[client] += count;
+  }
+  return has_changed;
+}
+
+Status ClientRegistry::record_write_activity(uint64_t connection_id,
+                                             std::optional<uint64_t> digest) {
+  const auto [begin, end] = connections_.equal_range(connection_id);
+  if (begin == end) return {};
+  // The file need not change while it shows any write for another connection of the process.
+  bool is_file_sufficient = false;
+  for (const auto& [other_id, other] : connections_) {
+    if (other_id == connection_id || other.unconfirmed_digests.empty() ||
+        !have_same_process_and_export(other, begin->second)) {
+      continue;
+    }
+    if (digest) digest = nbd::kAnyWriteDigest;
+    is_file_sufficient |= other.unconfirmed_digests.contains(nbd::kAnyWriteDigest);
+  }
+  for (auto entry = begin; entry != end; ++entry) {
+    ClientRecord& client = entry->second;
+    if (digest) {
+      client.unconfirmed_digests.insert(*digest);
+    } else {
+      client.unconfirmed_digests.clear();
+      client.may_be_overwritten = false;
+    }
+  }
+  if (digest) {
+    has_unsaved_overwrite_ |=
+        mark_overwritten_records(connection_id) || begin->second.writers.has_other_local_writer;
+  }
+  if (is_file_sufficient && !has_unsaved_overwrite_) return {};
+  Status status = save_records();
+  if (status) has_unsaved_overwrite_ = false;
+  // An only writer continues even if the file system is full.
+  return has_unsaved_overwrite_ ? status : Status();
+}
+
+void ClientRegistry::begin_confirmation(const std::string& volume_name) {
+  for (const auto& [connection_id, client] : connections_) {
+    if (client.volume_name == volume_name) sole_writer_ids_.insert(connection_id);
+  }
+  for (const auto& [connection_id, client] : connections_) {
+    if (client.volume_name != volume_name) continue;
+    if (!client.may_be_overwritten || is_other_process_writing(client)) {
+      sole_writer_ids_.erase(connection_id);
+    }
+  }
+}
+
 Status ClientRegistry::update_writer_state(absl::FunctionRef<bool(uint64_t)> is_selected,
                                            const WriterState& writers) {
   bool has_changed = false;
   for (auto& [connection_id, client] : connections_) {
     if (!is_selected(connection_id) || client.writers.change_count > writers.change_count) continue;
     has_changed |= std::exchange(client.writers, writers) != writers;
+    if (sole_writer_ids_.contains(connection_id)) {
+      has_changed |= std::exchange(client.may_be_overwritten, false);
+    }
   }
   return has_changed ? save_records() : Status();
 }
@@ -203,18 +349,7 @@ Status ClientRegistry::save_records() const {
     if (std::remove(path_.c_str()) == 0 || errno == ENOENT) return {};
     return make_errno_error("remove", path_);
   }
-  const std::string temporary_path = path_ + ".new";
-  std::remove(temporary_path.c_str());
-  // The mode "x" refuses a symbolic link that another user has placed in a shared directory.
-  std::FILE* file = std::fopen(temporary_path.c_str(), "wxe");
-  if (file == nullptr) return make_errno_error("create", temporary_path);
-  const std::string text = fmt::format("{}\n{}", kClientFileHeader, records);
-  const bool is_written = std::fputs(text.c_str(), file) >= 0;
-  if (std::fclose(file) != 0 || !is_written ||
-      std::rename(temporary_path.c_str(), path_.c_str()) != 0) {
-    return make_errno_error("write", path_);
-  }
-  return {};
+  return write_client_file(path_, fmt::format("{}\n{}", kClientFileHeader, records));
 }
 
 }  // namespace pairstore

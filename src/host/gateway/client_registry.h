@@ -4,11 +4,14 @@
 #include <sys/types.h>
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
 #include "host/gateway/writer_state.h"
+#include "runtime/linux/file_descriptor.h"
 
 namespace pairstore {
 
@@ -22,8 +25,10 @@ enum class ClientUsage : uint8_t {
 // A process's connection, and its volume at the time of the handshake.
 struct ClientRecord {
   uint64_t boot_id = 0;
-  pid_t process_id = 0;     // 0 for all processes outside the gateway's PID namespace.
-  uint64_t start_time = 0;  // Tells the processes with one ID apart.
+  pid_t process_id = 0;  // 0 for all processes outside the gateway's PID namespace.
+  // Tells the processes with one ID apart. For the ID 0 it is 0, or the pidfs_inode of one process.
+  uint64_t start_time = 0;
+  uint64_t pidfs_inode = 0;  // Only for the ID 0. See read_pidfs_inode(). Not stored in the file.
   bool is_default_export = false;
   std::string volume_name;
   std::string volume_uuid;
@@ -35,6 +40,11 @@ struct ClientRecord {
   // The process has closed its connection to this running gateway after it had read those replies.
   // Not stored in the file.
   bool has_closed_drained = false;
+  // The digests of the submitted writes whose replies the process has not been seen to read. It may
+  // include nbd::kAnyWriteDigest.
+  std::set<uint64_t> unconfirmed_digests;
+  // Another process may have written through this socket after such a write.
+  bool may_be_overwritten = false;
 
   auto operator<=>(const ClientRecord&) const = default;
 };
@@ -65,18 +75,38 @@ class ClientRegistry {
   // is for one that its client has closed, and the second for one that the gateway has.
   Status record_closed_reader(uint64_t connection_id, bool was_volume_shared);
   Status record_drained_connection(uint64_t connection_id);
+  // Precedes remove_connection(). Makes the record of a connection from outside the PID namespace
+  // apply only to its own process, if add_external_process() has identified that.
+  Status narrow_external_record(uint64_t connection_id);
+  // Returns read_pidfs_inode().
+  uint64_t add_external_process(FileDescriptor pidfd);
+  // See NegotiatedExport::record_write_activity.
+  Status record_write_activity(uint64_t connection_id, std::optional<uint64_t> digest);
+  // Must precede the confirmation of the write replies that update_writer_state() reports.
+  void begin_confirmation(const std::string& volume_name);
   // Gives the selected open connections this state, unless theirs is newer.
   Status update_writer_state(absl::FunctionRef<bool(uint64_t connection_id)> is_selected,
                              const WriterState& writers);
   [[nodiscard]] Status save_records() const;
 
  private:
+  // Returns the processes of a connection: its peer, and the parent of a proxy's child.
+  [[nodiscard]] std::set<pid_t> list_process_ids(uint64_t connection_id) const;
+  [[nodiscard]] bool is_other_process_writing(const ClientRecord& client) const;
+  // Returns true if a record has changed.
+  bool mark_overwritten_records(uint64_t writing_connection_id);
+  void remove_exited_processes();
+
   std::string path_;
   uint64_t boot_id_;
   // The number of interrupted connections with each record.
   std::map<ClientRecord, size_t> earlier_counts_;
   std::multimap<uint64_t, ClientRecord> connections_;  // By connection ID.
   uint64_t last_connection_id_ = 0;
+  // The connections beside which no other process has written since begin_confirmation().
+  std::set<uint64_t> sole_writer_ids_;
+  bool has_unsaved_overwrite_ = false;  // The file may lack a mark that protects a write.
+  std::map<uint64_t, FileDescriptor> external_pidfds_;  // By pidfs inode.
 };
 
 }  // namespace pairstore

@@ -3,6 +3,9 @@
 #include <absl/functional/function_ref.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
 
 #include <array>
 #include <filesystem>
@@ -19,6 +22,7 @@ constexpr size_t kParentFieldIndex = 1;
 constexpr size_t kFlagsFieldIndex = 6;
 constexpr size_t kStartTimeFieldIndex = 19;
 constexpr uint64_t kForkedWithoutExecFlag = 0x40;  // PF_FORKNOEXEC of the kernel.
+constexpr int64_t kPidfsMagic = 0x50494446;        // PID_FS_MAGIC, from Linux 6.9.
 
 // A file in /proc/PID/net with one line per socket.
 struct SocketTable {
@@ -72,7 +76,7 @@ void visit_sockets(pid_t process_id, absl::FunctionRef<void(const SocketEntry&)>
 }
 
 // Also true if /proc hides the file descriptors, or kSocketTables lacks the type of a socket.
-bool may_have_listening_socket(pid_t process_id) {
+bool may_have_socket(pid_t process_id, absl::FunctionRef<bool(const SocketEntry&)> is_selected) {
   std::set<std::string> socket_links;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process_id), error),
@@ -85,10 +89,14 @@ bool may_have_listening_socket(pid_t process_id) {
   }
   if (error) return true;
   if (socket_links.empty()) return false;
-  visit_sockets(process_id, [&socket_links](const SocketEntry& socket) {
-    if (!socket.is_listening) socket_links.erase(socket.link);
+  visit_sockets(process_id, [&](const SocketEntry& socket) {
+    if (!is_selected(socket)) socket_links.erase(socket.link);
   });
   return !socket_links.empty();
+}
+
+bool may_have_listening_socket(pid_t process_id) {
+  return may_have_socket(process_id, [](const SocketEntry& socket) { return socket.is_listening; });
 }
 
 // A socket pair, which some runtimes use instead of a pipe, has no address.
@@ -108,6 +116,25 @@ bool has_connection_as_input(pid_t process_id) {
 
 uint64_t read_process_start_time(pid_t process_id) {
   return read_process_field(process_id, kStartTimeFieldIndex);
+}
+
+bool may_have_accepted_connection(pid_t process_id) {
+  return may_have_socket(process_id, [](const SocketEntry& socket) {
+    return !socket.is_listening && socket.has_address;
+  });
+}
+
+bool has_process_exited(const FileDescriptor& pidfd) {
+  pollfd entry{.fd = pidfd.get(), .events = POLLIN, .revents = 0};
+  return poll(&entry, 1, /*timeout=*/0) == 1;
+}
+
+uint64_t read_pidfs_inode(const FileDescriptor& pidfd) {
+  struct statfs file_system{};
+  struct stat attributes{};
+  const bool is_unique = fstatfs(pidfd.get(), &file_system) == 0 &&
+                         file_system.f_type == kPidfsMagic && fstat(pidfd.get(), &attributes) == 0;
+  return is_unique ? attributes.st_ino : 0;
 }
 
 pid_t find_proxy_parent(pid_t process_id) {

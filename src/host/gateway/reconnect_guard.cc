@@ -1,8 +1,13 @@
 #include "host/gateway/reconnect_guard.h"
 
+#include <algorithm>
+#include <iterator>
+#include <mutex>
+
 #include "base/logger.h"
 #include "host/gateway/client_registry.h"
 #include "host/gateway/process_info.h"
+#include "host/nbd/write_digest.h"
 #include "protocol/volume_identity.h"
 #include "protocol/writer_change_count.h"
 #include "runtime/condition.h"
@@ -14,6 +19,13 @@ namespace {
 constexpr Duration kWriterQueryInterval = std::chrono::seconds(1);
 constexpr pid_t kInitProcessId = 1;
 
+// True if a resend of the client's unconfirmed writes could undo a write from this machine.
+bool may_undo_local_write(const ClientRecord& earlier, const ClientRecord& current) {
+  return current.usage == ClientUsage::kWriting &&
+         (earlier.may_be_overwritten || earlier.writers.has_other_local_writer ||
+          current.writers.has_other_local_writer);
+}
+
 // Returns an empty string if the volume is as the client left it.
 std::string_view describe_volume_change(const ClientRecord& earlier, const ClientRecord& current) {
   if (earlier.usage == ClientUsage::kClosed) return "";
@@ -23,6 +35,10 @@ std::string_view describe_volume_change(const ClientRecord& earlier, const Clien
   if (earlier.content_id != current.content_id) return "restored from a snapshot or rolled back";
   // It has no write to repeat, and the pool fences this gateway if its host has lost the volume.
   if (earlier.has_closed_drained) return "";
+  if (earlier.unconfirmed_digests.contains(nbd::kAnyWriteDigest) &&
+      may_undo_local_write(earlier, current)) {
+    return "shared with another writer of this machine";
+  }
   if (current.usage != ClientUsage::kWriting ||
       !may_other_writer_have_written(earlier.writers, current.writers)) {
     return "";
@@ -42,14 +58,15 @@ class ReconnectGuard final : public nbd::ConnectionServer {
                  std::span<const NbdExport> volumes, WriterIdentity gateway,
                  const std::string& socket_path, uint64_t boot_id)
       : clock_(clock),
-        server_(std::move(server)),
         volumes_(volumes),
         gateway_(std::move(gateway)),
         boot_id_(boot_id),
-        registry_(socket_path, boot_id) {}
+        registry_(socket_path, boot_id),
+        server_(std::move(server)) {}
 
   // The gateway listens by now, so its predecessor no longer changes the registry.
   void open_sessions() override {
+    const std::scoped_lock lock(registry_mutex_);
     registry_.load_records();
     log_failure(registry_.save_records());
     server_->open_sessions();
@@ -64,7 +81,11 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     // A proxy reconnects its clients from new children.
     if (const pid_t parent_id = find_proxy_parent(clients.front().process_id); parent_id != 0) {
       clients.push_back(describe_client(parent_id, negotiated));
-      negotiated.is_proxied = true;
+      negotiated.is_proxied = may_have_accepted_connection(clients.front().process_id);
+    }
+    const std::scoped_lock lock(registry_mutex_);
+    if (clients.front().process_id == 0) {
+      clients.front().pidfs_inode = registry_.add_external_process(open_peer_pidfd(stream));
     }
     for (const ClientRecord& client : clients) {
       const std::vector<ClientRecord> earlier_records = registry_.list_earlier_records(client);
@@ -77,6 +98,9 @@ class ReconnectGuard final : public nbd::ConnectionServer {
       }
       for (const ClientRecord& earlier : earlier_records) {
         if (restrict_outdated_client(earlier, client, negotiated)) return {};
+        if (!may_undo_local_write(earlier, client)) continue;
+        std::ranges::copy(earlier.unconfirmed_digests,
+                          std::back_inserter(negotiated.refused_write_digests));
       }
     }
     const Result<uint64_t> connection_id = registry_.add_connection(clients);
@@ -85,6 +109,10 @@ class ReconnectGuard final : public nbd::ConnectionServer {
       return forward_error(connection_id);
     }
     negotiated.connection_id = *connection_id;
+    negotiated.record_write_activity = [this, id = *connection_id](std::optional<uint64_t> digest) {
+      const std::scoped_lock activity_lock(registry_mutex_);
+      return registry_.record_write_activity(id, digest);
+    };
     return {};
   }
 
@@ -94,12 +122,18 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     const auto transmission = server_->serve_connection(std::move(stream), negotiated);
     const Status status = co_await transmission;
     if (negotiated.connection_id != 0) {
+      const std::scoped_lock lock(registry_mutex_);
       const bool is_drained = !status && !*negotiated.may_repeat_write;
       const bool was_idle = is_drained && status.error().code == ErrorCode::kUnavailable;
       if (is_drained && !was_idle) {
         log_failure(is_stopping_ ? registry_.record_drained_connection(negotiated.connection_id)
                                  : registry_.record_closed_reader(negotiated.connection_id,
                                                                   negotiated.access.is_shared()));
+      }
+      // Its writes were all answered. A proxy that is not recognized could as well have read the
+      // replies and lost them, so refusing other processes would protect nothing.
+      if (!is_drained && !status && status.error().code == ErrorCode::kUnavailable) {
+        log_failure(registry_.narrow_external_record(negotiated.connection_id));
       }
       log_failure(was_idle ? registry_.close_idle_connection(negotiated.connection_id)
                            : registry_.remove_connection(negotiated.connection_id,
@@ -124,15 +158,22 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     const NbdExport& volume = volumes_[export_index];
     while (true) {
       co_await sleep_for(clock_, kWriterQueryInterval);
-      if (!registry_.has_writing_connection(volume.name)) continue;
+      if (const std::scoped_lock lock(registry_mutex_);
+          !registry_.has_writing_connection(volume.name))
+        continue;
       const auto query = query_export(volume);
       const auto info = co_await query;
       if (!info || !is_attached_writer(gateway_, info->access())) continue;
+      {
+        const std::scoped_lock lock(registry_mutex_);
+        registry_.begin_confirmation(volume.name);
+      }
       const auto confirmation = confirm_write_replies(export_index);
       const nbd::WriteConfirmations connections = co_await confirmation;
       const auto is_confirmed = [&connections](uint64_t connection_id) {
         return connections.contains(connection_id) && connections.at(connection_id);
       };
+      const std::scoped_lock lock(registry_mutex_);
       log_failure(registry_.update_writer_state(
           is_confirmed, make_writer_state(gateway_, info->access(), info->writer_change_count())));
     }
@@ -192,11 +233,12 @@ class ReconnectGuard final : public nbd::ConnectionServer {
   }
 
   Clock& clock_;
-  std::unique_ptr<nbd::ConnectionServer> server_;
   std::span<const NbdExport> volumes_;
   WriterIdentity gateway_;
   uint64_t boot_id_;
+  std::mutex registry_mutex_;  // The threads of server_ record their writes.
   ClientRegistry registry_;
+  std::unique_ptr<nbd::ConnectionServer> server_;
   bool is_stopping_ = false;
   Logger logger_{"nbd"};
   std::vector<Task<>> tracking_tasks_;

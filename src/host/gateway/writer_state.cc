@@ -26,11 +26,22 @@ bool has_other_writer(const WriterIdentity& gateway, const proto::VolumeAccess& 
          });
 }
 
+// An anonymous writer may be this gateway before an upgrade, or only reserve the claim.
+bool has_other_local_writer(const WriterIdentity& gateway, const proto::VolumeAccess& access) {
+  return std::ranges::any_of(access.writers(), [&](const auto& writer) {
+    const WriterIdentity identity = get_stored_identity(writer, writer.name());
+    return !identity.is_anonymous() && identity.socket_path != gateway.socket_path &&
+           (!access.writer_host_name().empty() || identity.boot_id == gateway.boot_id);
+  });
+}
+
 }  // namespace
 
 WriterState make_writer_state(const WriterIdentity& gateway, const proto::VolumeAccess& access,
                               uint64_t change_count) {
-  return {.change_count = change_count, .has_other_writer = has_other_writer(gateway, access)};
+  return {.change_count = change_count,
+          .has_other_writer = has_other_writer(gateway, access),
+          .has_other_local_writer = has_other_local_writer(gateway, access)};
 }
 
 bool is_attached_writer(const WriterIdentity& gateway, const proto::VolumeAccess& access) {

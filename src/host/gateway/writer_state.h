@@ -10,6 +10,8 @@ struct WriterState {
   uint64_t change_count = 0;  // See proto::VolumeAccess.writer_change_count.
   // Another boot is attached too, and can write without a change of change_count.
   bool has_other_writer = false;
+  // The same for another gateway, a library client or an initiator of this boot.
+  bool has_other_local_writer = false;
 
   auto operator<=>(const WriterState&) const = default;
 };

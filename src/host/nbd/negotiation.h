@@ -1,7 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <span>
+#include <vector>
 
 #include "host/nbd/nbd_export.h"
 
@@ -29,6 +32,12 @@ struct NegotiatedExport {
   // If not null, the transmission clears it at its end if the client has read the reply to every
   // write that was submitted to the pool.
   std::shared_ptr<std::atomic<bool>> may_repeat_write;
+  // Optional. The transmission calls it on its own thread. Before it submits a write, it passes
+  // the write's digest, or after a few writes kAnyWriteDigest and nothing further. An error fails
+  // that write. It passes nullopt, and starts anew, once the client has read all write replies.
+  std::function<Status(std::optional<uint64_t> digest)> record_write_activity;
+  // The writes that the client must not resend, because another process may have overwritten them.
+  std::vector<uint64_t> refused_write_digests;
 };
 
 // Called before the reply that completes a handshake. An error refuses the export.

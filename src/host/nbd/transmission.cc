@@ -7,6 +7,7 @@
 
 #include "host/nbd/block_status.h"
 #include "host/nbd/requests.h"
+#include "host/nbd/write_digest.h"
 
 namespace pairstore::nbd {
 namespace {
@@ -16,11 +17,21 @@ constexpr uint64_t kRequestOverhead = 512;
 constexpr uint64_t kMinReplySize = 16;
 // How long a stopping gateway lets a client read its last replies.
 constexpr Duration kFinalReplyTimeout = std::chrono::milliseconds(500);
+// Keeps busy connections from ending each other's write activity between all their writes.
+constexpr Duration kMinWriteStartInterval = std::chrono::milliseconds(100);
+constexpr size_t kMaxRecordedDigestCount = 4;
+// A client has resent its writes within this time of its first write on a new connection.
+constexpr Duration kResendPeriod = std::chrono::seconds(60);
 
 size_t get_buffer_size(const RequestHeader& header) {
   const Command command = header.command.get();
   if (command == Command::kBlockStatus) return get_max_block_status_size(header);
   return command == Command::kRead || command == Command::kWrite ? header.length.get() : 0;
+}
+
+bool is_write_command(Command command) {
+  return command == Command::kWrite || command == Command::kWriteZeroes ||
+         command == Command::kTrim;
 }
 
 bool is_disconnect_request(ByteSpan data) {
@@ -32,13 +43,20 @@ bool is_disconnect_request(ByteSpan data) {
 
 uint64_t Transmission::Request::get_memory_size() const { return buffer_size + kRequestOverhead; }
 
+uint64_t Transmission::Request::compute_digest() const {
+  return compute_write_digest(header.offset.get(), header.length.get(),
+                              {buffer.get(), buffer_size});
+}
+
 Transmission::Transmission(Clock& clock, std::unique_ptr<Stream> stream, const NbdExport& volume,
-                           NegotiatedExport negotiated, Admission& admission)
+                           NegotiatedExport negotiated, Admission& admission,
+                           Callback<> on_write_start)
     : clock_(clock),
       stream_(std::move(stream)),
       volume_(volume),
       negotiated_(std::move(negotiated)),
       admission_(admission),
+      on_write_start_(std::move(on_write_start)),
       stop_condition_(clock) {
   stream_->set_handler(*this);
   admission_.add_client(negotiated_.export_index);
@@ -52,6 +70,7 @@ Task<Status> Transmission::serve_requests() {
   if (negotiated_.may_repeat_write) {
     if (!has_disconnect_request_) co_await wait_for_write_replies();
     *negotiated_.may_repeat_write = write_replies_.has_unconfirmed_write();
+    end_write_activity();
   }
   if (stream_) admission_.remove_client(negotiated_.export_index);
   stream_.reset();
@@ -75,8 +94,47 @@ bool Transmission::confirm_write_barrier() {
   const bool is_known = !negotiated_.is_proxied &&
                         ioctl(negotiated_.socket_descriptor, SIOCOUTQ, &socket_bytes) == 0 &&
                         !stream_->is_closed_by_peer();
-  return write_replies_.confirm_barrier(is_known ? queued_bytes + static_cast<size_t>(socket_bytes)
-                                                 : UINT64_MAX);
+  const bool is_confirmed = write_replies_.confirm_barrier(
+      is_known ? queued_bytes + static_cast<size_t>(socket_bytes) : UINT64_MAX);
+  end_write_activity();
+  return is_confirmed;
+}
+
+void Transmission::confirm_idle_client() {
+  if (recorded_write_count_ == 0 || write_replies_.has_unanswered_write()) return;
+  set_write_barrier();
+  confirm_write_barrier();
+}
+
+Status Transmission::begin_write(const Request& request) {
+  if (!negotiated_.refused_write_digests.empty()) {
+    if (!first_write_time_) first_write_time_ = clock_.get_time();
+    if (clock_.get_time() - *first_write_time_ > kResendPeriod) {
+      negotiated_.refused_write_digests.clear();
+    } else if (std::ranges::count(negotiated_.refused_write_digests, request.compute_digest()) >
+               0) {
+      return make_error(ErrorCode::kReservationConflict,
+                        "the write at offset {} repeats one from before the reconnection, and "
+                        "could undo the write of another process",
+                        request.header.offset.get());
+    }
+  }
+  if (!negotiated_.record_write_activity || recorded_write_count_ > kMaxRecordedDigestCount)
+    return {};
+  if (recorded_write_count_ == 0 && clock_.get_time() >= next_write_start_time_) {
+    next_write_start_time_ = clock_.get_time() + kMinWriteStartInterval;
+    on_write_start_();
+  }
+  Status status = negotiated_.record_write_activity(
+      recorded_write_count_ < kMaxRecordedDigestCount ? request.compute_digest() : kAnyWriteDigest);
+  if (status) ++recorded_write_count_;
+  return status;
+}
+
+void Transmission::end_write_activity() {
+  if (write_replies_.has_unconfirmed_write() || std::exchange(recorded_write_count_, 0) == 0)
+    return;
+  std::ignore = negotiated_.record_write_activity(std::nullopt);  // The old record is safe.
 }
 
 void Transmission::handle_other_connection() {
@@ -229,6 +287,9 @@ void Transmission::consume_payload(ByteSpan& data) {
 
 void Transmission::submit_request(std::unique_ptr<Request> request) {
   const Command command = request->header.command.get();
+  if (request->validation && request->write_number == 0 && is_write_command(command)) {
+    request->validation = begin_write(*request);
+  }
   if (!request->validation || command == Command::kFlush) {
     finish_request(*request, request->validation);
     return;

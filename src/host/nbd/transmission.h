@@ -15,9 +15,9 @@ inline constexpr Duration kReplyPollInterval = std::chrono::milliseconds(20);
 // The transmission phase of one connection: passes its requests to the pool client.
 class Transmission final : private StreamHandler {
  public:
-  // stream is paused.
+  // stream is paused. on_write_start runs before a write that follows an interval without any.
   Transmission(Clock& clock, std::unique_ptr<Stream> stream, const NbdExport& volume,
-               NegotiatedExport negotiated, Admission& admission);
+               NegotiatedExport negotiated, Admission& admission, Callback<> on_write_start);
 
   // Ends once the connection has closed and the pool has answered all of its requests. Returns an
   // error if the client violated the protocol. Returns kCancelled if shut_down() has disconnected
@@ -34,6 +34,8 @@ class Transmission final : private StreamHandler {
   // See WriteReplyTracker.
   void set_write_barrier() { write_replies_.set_barrier(); }
   bool confirm_write_barrier();
+  // Ends the write activity if the client has read the replies to all writes.
+  void confirm_idle_client();
   [[nodiscard]] uint64_t get_connection_id() const { return negotiated_.connection_id; }
   [[nodiscard]] size_t get_export_index() const { return negotiated_.export_index; }
 
@@ -41,6 +43,10 @@ class Transmission final : private StreamHandler {
   void stop_reading();
   void cancel_writes();
   Task<> wait_for_write_replies();
+  struct Request;
+  // See NegotiatedExport::record_write_activity and refused_write_digests.
+  Status begin_write(const Request& request);
+  void end_write_activity();
 
   enum class State : uint8_t {
     kReadingHeader,
@@ -57,6 +63,7 @@ class Transmission final : private StreamHandler {
     uint64_t write_number = 0;            // From write_replies_, once a write has been submitted.
 
     [[nodiscard]] uint64_t get_memory_size() const;
+    [[nodiscard]] uint64_t compute_digest() const;
   };
 
   size_t handle_data(ByteSpan data) override;
@@ -81,6 +88,8 @@ class Transmission final : private StreamHandler {
   const NbdExport& volume_;
   NegotiatedExport negotiated_;
   Admission& admission_;
+  Callback<> on_write_start_;
+  TimePoint next_write_start_time_;  // The earliest time of the next call of on_write_start_.
   State state_ = State::kReadingHeader;
   Status status_;
   std::unique_ptr<Request> next_request_;
@@ -92,6 +101,8 @@ class Transmission final : private StreamHandler {
   bool shares_export_ = false;  // It has been open together with another connection.
   bool has_disconnect_request_ = false;
   bool is_attached_ = false;
+  size_t recorded_write_count_ = 0;  // Since the last end_write_activity().
+  std::optional<TimePoint> first_write_time_;
   std::vector<std::unique_ptr<Request>> held_writes_;  // They wait for attachment_task_.
   Task<> attachment_task_;
   WriteReplyTracker write_replies_;

@@ -34,8 +34,14 @@ Task<Status> TransmissionServer::serve_connection(std::unique_ptr<Stream> stream
     other->handle_other_connection();
     is_export_shared = true;
   }
+  // A write cannot be undone by the resend of one whose reply has been read.
+  const auto confirm_idle_clients = [this, export_index = negotiated.export_index] {
+    for (Transmission* other : transmissions_) {
+      if (other->get_export_index() == export_index) other->confirm_idle_client();
+    }
+  };
   Transmission transmission(clock_, std::move(stream), exports_[negotiated.export_index],
-                            negotiated, admission_);
+                            negotiated, admission_, confirm_idle_clients);
   if (is_export_shared) transmission.handle_other_connection();
   const auto entry = transmissions_.insert(transmissions_.end(), &transmission);
   const absl::Cleanup remove_entry = [this, entry] {

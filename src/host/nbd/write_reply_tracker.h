@@ -36,6 +36,7 @@ class WriteReplyTracker {
     return confirmed_write_number_ == barrier_.write_number;
   }
 
+  [[nodiscard]] bool has_unanswered_write() const { return unanswered_count_ > 0; }
   [[nodiscard]] bool has_unconfirmed_write() const {
     return confirmed_write_number_ != last_write_number_;
   }

@@ -50,5 +50,7 @@ inline DetachedStream detach_stream(std::unique_ptr<Stream> stream) {
 // stream is an open Unix socket of a UringRuntime without I/O threads. Returns 0 if its peer is in
 // a PID namespace that this process cannot see.
 pid_t get_peer_process_id(const Stream& stream);
+// The same as a pidfd, for a peer in any PID namespace. It is not open before Linux 6.5.
+FileDescriptor open_peer_pidfd(const Stream& stream);
 
 }  // namespace pairstore

@@ -138,6 +138,14 @@ class SocketStream final : public TransportStream, private EventSource {
     return getsockopt(socket_.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? peer.pid : 0;
   }
 
+  [[nodiscard]] FileDescriptor open_peer_pidfd() const {
+    constexpr int kPeerPidfdOption = 77;  // SO_PEERPIDFD, which the headers of Debian 12 lack.
+    int pidfd = -1;
+    socklen_t size = sizeof(pidfd);
+    const int result = getsockopt(socket_.get(), SOL_SOCKET, kPeerPidfdOption, &pidfd, &size);
+    return FileDescriptor(result == 0 ? pidfd : -1);
+  }
+
   void set_reading_paused(bool is_paused) override {
     if (std::exchange(is_paused_, is_paused) == is_paused || state_ != State::kConnected) return;
     update_read_ahead();
@@ -377,6 +385,10 @@ Result<std::unique_ptr<TransportStream>> adopt_socket_stream(EventLoop& loop, Fi
 
 pid_t get_peer_process_id(const Stream& stream) {
   return dynamic_cast<const SocketStream&>(stream).get_peer_process_id();
+}
+
+FileDescriptor open_peer_pidfd(const Stream& stream) {
+  return dynamic_cast<const SocketStream&>(stream).open_peer_pidfd();
 }
 
 Result<std::unique_ptr<TransportStream>> adopt_detached_socket(EventLoop& loop,

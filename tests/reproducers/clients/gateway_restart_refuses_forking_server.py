@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A client that has read all write replies survives a SIGTERM restart of its gateway.
 
 A server has a listening socket and forks workers, which are NBD clients themselves and relay

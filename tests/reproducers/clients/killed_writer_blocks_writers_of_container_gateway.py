@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A new process can write a shared volume through a gateway that has never stopped.
 
 The gateway of db1 runs in a PID namespace, as in a container. A client closes its socket, as at

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A resent write applies once, also if two virtual machines of one host share a volume.
 
 QEMU (reconnect-delay) and a second client use a shared volume through one gateway. QEMU's write of
