@@ -138,12 +138,19 @@ Task<Result<VolumeDescription>> ClusterClient::claim_volume(
   proto::Command command;
   *command.mutable_access()->mutable_attach_volume() = conditions;
   const TimePoint start_time = runtime_.get_time();
-  const bool is_reopened = writer_clients_.contains(volume.identity.uuid());
+  const std::string& uuid = volume.identity.uuid();
+  MoveFollowingClient* const earlier_client =
+      writer_clients_.contains(uuid) ? writer_clients_[uuid] : nullptr;
   Status status =
       co_await get_volume_client(volume).execute_timed_command(command, options_.control_timeout);
-  // The earlier client has passed the fences of a move, and then found the volume restored.
-  if (is_reopened && !status && status.error().code == ErrorCode::kDataLoss) {
-    writer_clients_.erase(volume.identity.uuid());
+  // The earlier client keeps failing. Its replacement starts in the volume's present pool, which
+  // does not know the processes that earlier pools have fenced.
+  if (earlier_client != nullptr && !status && status.error().code == ErrorCode::kDataLoss) {
+    status = co_await earlier_client->check_move_fences(options_.control_timeout);
+    if (!status) co_return forward_error(status);
+    // A concurrent call may have replaced it already.
+    std::erase_if(writer_clients_,
+                  [&](const auto& entry) { return entry.second == earlier_client; });
     status =
         co_await get_volume_client(volume).execute_timed_command(command, options_.control_timeout);
   }
@@ -172,7 +179,16 @@ PoolClient& ClusterClient::get_volume_client(const VolumeDescription& volume) {
 }
 
 Task<Status> ClusterClient::close_sessions(Duration timeout) {
-  return pools_->close_sessions(timeout);
+  const TimePoint deadline = runtime_.get_time() + timeout;
+  if (!options_.pool_options.keeps_claims) {
+    std::vector<Task<>> tasks;
+    tasks.reserve(writer_clients_.size());
+    for (const auto& [uuid, client] : writer_clients_) {
+      tasks.push_back(client->follow_moved_claim(timeout));
+    }
+    for (const Task<>& task : tasks) co_await task;
+  }
+  co_return co_await pools_->close_sessions(deadline - runtime_.get_time());
 }
 
 Task<Result<VolumeDescription>> ClusterClient::search_pools(std::vector<PoolLocator> pools,

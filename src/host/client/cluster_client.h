@@ -58,7 +58,8 @@ class ClusterClient {
   PoolClient& get_pool_client(const PoolLocator& pool) { return pools_->get_client(pool); }
   // Returns a client for one volume, which follows its moves and shares the pools' sessions.
   PoolClient& get_volume_client(const VolumeDescription& volume);
-  // Calls PoolClient::close_session() on every client that get_pool_client() has returned.
+  // Follows the attached volumes that have moved, and then calls PoolClient::close_session() on
+  // every client that get_pool_client() has returned.
   Task<Status> close_sessions(Duration timeout = std::chrono::seconds(2));
 
  private:
@@ -74,10 +75,11 @@ class ClusterClient {
   std::shared_ptr<PoolClientSet> pools_ =
       std::make_shared<PoolClientSet>(runtime_, cluster_, options_.pool_options);
   // By the pool name, volume ID, UUID and content ID with which each was created.
-  std::map<std::tuple<std::string, VolumeId, std::string, uint64_t>, std::unique_ptr<PoolClient>>
+  std::map<std::tuple<std::string, VolumeId, std::string, uint64_t>,
+           std::unique_ptr<MoveFollowingClient>>
       volume_clients_;
   // By UUID, the client of each volume that was opened for writing.
-  std::map<std::string, PoolClient*> writer_clients_;
+  std::map<std::string, MoveFollowingClient*> writer_clients_;
 };
 
 }  // namespace pairstore

@@ -11,6 +11,8 @@ namespace {
 // another.
 constexpr Duration kSessionCheckTimeout = std::chrono::seconds(5);
 constexpr Duration kSessionCheckInterval = std::chrono::milliseconds(250);
+// As last_older_client_id, it makes a pool refuse the session if it knows any namesake.
+constexpr ClientId kLowestClientId = 1;
 
 Task<> send_session_query(PoolClient& client, Condition& reply_condition) {
   proto::MoveQuery query;
@@ -26,6 +28,12 @@ PoolClientSet::PoolClientSet(Runtime& runtime, const ClusterConfig& cluster,
                              PoolClientOptions options)
     : runtime_(runtime), cluster_(cluster), options_(std::move(options)) {
   options_.group = std::make_shared<DispatcherGroup>();
+}
+
+PoolClient& PoolClientSet::renew_client(const std::string& pool_name) {
+  std::unique_ptr<PoolClient>& client = clients_.at(pool_name);
+  replace_failed_client(client, kLowestClientId);
+  return *client;
 }
 
 Result<PoolClient*> PoolClientSet::get_destination_client(
@@ -48,11 +56,10 @@ Task<Status> PoolClientSet::check_first_use(PoolLocator pool, std::optional<Dura
   std::optional<std::string> silent_name = co_await check_sessions(kSessionCheckTimeout);
   if (!silent_name || has_client(pool)) co_return Status();
 
-  // The pool refuses this session if it knows any namesake.
   PoolClientOptions probe_options = options_;
   probe_options.group = nullptr;
   probe_options.request_timeout = timeout;
-  probe_options.last_older_client_id = 1;
+  probe_options.last_older_client_id = kLowestClientId;
   const auto probe = create_pool_client(runtime_, pool, probe_options);
   const Status status = co_await probe->open_session();
   if (status) {

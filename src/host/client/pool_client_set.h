@@ -17,6 +17,9 @@ class PoolClientSet {
     return clients_.contains(pool.get_pool().name);
   }
   PoolClient& get_client(const PoolLocator& pool) { return get_client(pool, options_); }
+  // Returns the present client of a pool that this set has used. If the pool has been replaced, a
+  // namesake there is newer than this process, and fences it.
+  PoolClient& renew_client(const std::string& pool_name);
   // The destination need not be in the cluster file.
   Result<PoolClient*> get_destination_client(const proto::MoveQueryResult::Redirect& redirect);
 

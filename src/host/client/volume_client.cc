@@ -11,15 +11,16 @@ namespace {
 
 constexpr size_t kMaxUnfinishedPartCount = RequestWindow::kQueueBudget / kMaxTransferSize;
 
-class VolumeClient final : public PoolClient {
+class VolumeClient final : public MoveFollowingClient {
  public:
-  VolumeClient(Clock& clock, std::shared_ptr<PoolClientSet> pools, const PoolLocator& pool,
-               VolumeId volume_id, ExpectedVolume expected)
+  VolumeClient(Clock& clock, std::shared_ptr<PoolClientSet> pools, PoolClient& client,
+               const std::string& pool_name, VolumeId volume_id, ExpectedVolume expected)
       : clock_(clock),
         pools_(std::move(pools)),
         original_id_(volume_id),
         expected_(std::move(expected)),
-        location_{&pools_->get_client(pool), volume_id},
+        location_{&client, volume_id},
+        recent_addresses_{{pool_name, volume_id}},
         refusal_condition_(clock),
         tracking_task_(track_location()) {}
 
@@ -122,7 +123,33 @@ class VolumeClient final : public PoolClient {
     return location_.client->query_move(std::move(query));
   }
   Task<Status> open_session() override { return location_.client->open_session(); }
-  Task<Status> close_session(Duration timeout) override { return pools_->close_sessions(timeout); }
+  Task<Status> close_session(Duration timeout) override {
+    const TimePoint deadline = clock_.get_time() + timeout;
+    co_await follow_moved_claim(timeout);
+    co_return co_await pools_->close_sessions(deadline - clock_.get_time());
+  }
+
+  Task<> follow_moved_claim(Duration close_timeout) override {
+    if (!is_attached_ || !fence_status_ || get_statistics().is_pool_offline) co_return;
+    const auto update = await_update(follow_all_moves(), close_timeout / 4 * 3);
+    std::ignore = co_await update;
+  }
+
+  Task<Status> check_move_fences(std::optional<Duration> timeout) override {
+    Status status = fence_status_;
+    if (!status) co_return status;
+    // If a pool has lost the volume, the source of its move has taken it back.
+    for (const Address& address : std::vector(recent_addresses_)) {
+      VolumeClient follower(clock_, pools_, pools_->renew_client(address.pool_name),
+                            address.pool_name, address.volume_id, /*expected=*/{});
+      const auto update = follower.await_update(follower.follow_all_moves(), timeout);
+      status = co_await update;
+      if (!follower.fence_status_) co_return follower.fence_status_;
+      if (status || status.error().code != ErrorCode::kNotFound) co_return status;
+    }
+    co_return Status();
+  }
+
   [[nodiscard]] PoolClientStatistics get_statistics() const override {
     return location_.client->get_statistics();
   }
@@ -133,6 +160,12 @@ class VolumeClient final : public PoolClient {
     VolumeId volume_id = 0;
 
     bool operator==(const Location&) const = default;
+  };
+
+  // Unlike a Location, it stays valid when the pool's client is replaced.
+  struct Address {
+    std::string pool_name;
+    VolumeId volume_id = 0;
   };
 
   struct Request {
@@ -215,9 +248,18 @@ class VolumeClient final : public PoolClient {
     const Operation& operation = request->operation;
     if (operation.opcode == HostOpcode::kRead) {
       client->read(volume_id, operation.offset, operation.destination, on_reply);
+    } else if (!fence_status_) {
+      fenced_requests_.push_back(request);
+      if (!fence_timer_->is_pending()) fence_timer_->start(kYieldDelay);
     } else {
       client->write_for_requester(operation.requester_id, volume_id, operation.offset,
                                   operation.length, operation.payload, on_reply);
+    }
+  }
+
+  void refuse_fenced_requests() {
+    for (const RequestHandle request : std::exchange(fenced_requests_, {})) {
+      finish_request(request, fence_status_);
     }
   }
 
@@ -252,6 +294,7 @@ class VolumeClient final : public PoolClient {
 
   Task<Status> attach_at_location(proto::Command command, std::optional<Duration> timeout) {
     while (true) {
+      if (!fence_status_) co_return fence_status_;
       const Location location = location_;
       command.mutable_access()->mutable_attach_volume()->set_volume_id(location.volume_id);
       Status status = co_await location.client->execute_timed_command(command, timeout);
@@ -261,20 +304,21 @@ class VolumeClient final : public PoolClient {
         continue;
       }
       if (!has_moved(status)) co_return status;
-      status = co_await update_location_within(timeout);
+      const auto update = await_update(update_location(), timeout);
+      status = co_await update;
       if (!status) co_return status;
     }
   }
 
-  Task<Status> update_location_within(std::optional<Duration> timeout) {
+  Task<Status> await_update(Task<Status> location_update, std::optional<Duration> timeout) {
     Condition condition(clock_);
-    Task<Status> update = notify_on_completion(update_location(), condition);
+    Task<Status> update = notify_on_completion(std::move(location_update), condition);
     if (update.is_running()) co_await condition.wait(timeout);
     if (!update.is_running()) co_return update.take_result();
     co_return make_error(ErrorCode::kTimeout,
-                         "'{}' has moved, and one of its pools does not answer; see 'pairstore "
-                         "status'",
-                         expected_.name);
+                         "the volume may have moved, and pool {} or its next pool does not answer; "
+                         "see 'pairstore status'",
+                         recent_addresses_.front().pool_name);
   }
 
   Task<> track_location() {
@@ -298,8 +342,9 @@ class VolumeClient final : public PoolClient {
     return location.client->execute_query(std::move(query));
   }
 
-  static Task<Result<proto::MoveQueryResult>> locate_volume(Location location) {
+  static Task<Result<proto::MoveQueryResult>> locate_volume(Location location, bool is_read_only) {
     proto::MoveQuery query;
+    query.set_is_read_only(is_read_only);
     query.set_locate_volume_id(location.volume_id);
     return location.client->query_move(std::move(query));
   }
@@ -319,9 +364,29 @@ class VolumeClient final : public PoolClient {
     }
   }
 
+  Task<Status> follow_all_moves() {
+    while (true) {
+      const Location previous_location = location_;
+      const Status status = co_await update_location();
+      if (location_ == previous_location) co_return status;
+    }
+  }
+
+  // A fence stops only writes. The destination does not know which processes the source has fenced,
+  // so a client that follows despite a fence refuses its own writes.
   Task<Status> update_location() {
     const Location source = location_;
-    const auto result = co_await locate_volume(source);
+    const Status status = co_await follow_redirect(fence_status_);
+    if (status || status.error().code != ErrorCode::kReservationConflict || location_ != source) {
+      co_return status;
+    }
+    co_return co_await follow_redirect(status);
+  }
+
+  // With an error in fence_status, the client follows only to read.
+  Task<Status> follow_redirect(Status fence_status) {
+    const Location source = location_;
+    const auto result = co_await locate_volume(source, /*is_read_only=*/!fence_status);
     if (!result) co_return forward_error(result);
     if (!result->has_redirect()) co_return Status();
     const Result<PoolClient*> client = co_await activate_destination(result->redirect());
@@ -332,6 +397,7 @@ class VolumeClient final : public PoolClient {
     // that follows this query covers the session's client ID.
     proto::MoveQuery query;
     query.set_move_id(result->redirect().move_id());
+    query.set_is_read_only(!fence_status);
     query.set_locate_volume_id(result->redirect().volume_id());
     const Location destination{.client = *client, .volume_id = result->redirect().volume_id()};
     // This client has seen every state of the volume in the source, also after a reverted move.
@@ -350,7 +416,7 @@ class VolumeClient final : public PoolClient {
     }
     if (location_ != source) co_return Status();
     if (!check) co_return check;
-    if (is_attached_) {
+    if (is_attached_ && fence_status) {
       const Status joined = co_await join_claim(destination, query);
       if (location_ != source) co_return Status();
       if (!joined) co_return joined;
@@ -361,6 +427,9 @@ class VolumeClient final : public PoolClient {
       forward_resumptions(*destination.client);
     }
     location_ = destination;
+    recent_addresses_ = {{result->redirect().destination().pool_name(), destination.volume_id},
+                         recent_addresses_.front()};
+    if (fence_status_) fence_status_ = std::move(fence_status);
     co_return Status();
   }
 
@@ -385,7 +454,7 @@ class VolumeClient final : public PoolClient {
     const auto result = co_await query_location(destination, query);
     if (!result) co_return forward_error(result);
     if (result->volumes().empty() || result->volumes(0).id() != destination.volume_id) {
-      const auto next = co_await locate_volume(destination);
+      const auto next = co_await locate_volume(destination, /*is_read_only=*/true);
       if (!next) co_return forward_error(next);
       // A volume that has moved on is compared in its next pool.
       if (next->has_redirect()) co_return false;
@@ -402,7 +471,7 @@ class VolumeClient final : public PoolClient {
 
   // The source takes a volume back if the destination has lost it in a rollback.
   static Task<Result<bool>> is_move_reverted(Location source, uint64_t move_id) {
-    const auto result = co_await locate_volume(source);
+    const auto result = co_await locate_volume(source, /*is_read_only=*/true);
     if (!result) co_return forward_error(result);
     co_return result->redirect().move_id() != move_id;
   }
@@ -413,22 +482,29 @@ class VolumeClient final : public PoolClient {
   ExpectedVolume expected_;
   bool is_identity_checked_ = true;  // In the pool of location_.
   Location location_;
+  std::vector<Address> recent_addresses_;  // That of location_, and then the one before it.
   std::list<Request> requests_;
   std::list<Request> unused_requests_;  // Recycled, so that a request allocates nothing.
   std::vector<Callback<Status>> location_waiters_;
   Condition refusal_condition_;
   bool is_attached_ = false;
+  Status fence_status_;  // The refusal since which this client only reads.
+  std::vector<RequestHandle> fenced_requests_;
+  std::unique_ptr<Timer> fence_timer_ = clock_.create_timer([this] { refuse_fenced_requests(); });
   Callback<> on_resumption_;
   Task<> tracking_task_;
 };
 
 }  // namespace
 
-std::unique_ptr<PoolClient> create_volume_client(Clock& clock, std::shared_ptr<PoolClientSet> pools,
-                                                 const PoolLocator& pool, VolumeId volume_id,
-                                                 ExpectedVolume expected) {
-  return std::make_unique<VolumeClient>(clock, std::move(pools), pool, volume_id,
-                                        std::move(expected));
+std::unique_ptr<MoveFollowingClient> create_volume_client(Clock& clock,
+                                                          std::shared_ptr<PoolClientSet> pools,
+                                                          const PoolLocator& pool,
+                                                          VolumeId volume_id,
+                                                          ExpectedVolume expected) {
+  PoolClient& client = pools->get_client(pool);
+  return std::make_unique<VolumeClient>(clock, std::move(pools), client, pool.get_pool().name,
+                                        volume_id, std::move(expected));
 }
 
 }  // namespace pairstore

@@ -13,14 +13,27 @@ struct ExpectedVolume {
   proto::VolumeIdentity identity;
 };
 
+class MoveFollowingClient : public PoolClient {
+ public:
+  // Joins the writer claim of an attached volume that has moved, so that closing the sessions
+  // releases it. Leaves a part of close_timeout for closing them.
+  virtual Task<> follow_moved_claim(Duration close_timeout) = 0;
+  // Succeeds if this process has passed the fences of every move since the client last followed
+  // one, so that another client may start in the volume's present pool. Works after kDataLoss.
+  virtual Task<Status> check_move_fences(std::optional<Duration> timeout) = 0;
+};
+
 // Returns a client of whichever pool holds one volume, which follows the volume's moves. Its caller
 // identifies the volume by volume_id, its ID in `pool`, also after a move. A request that the old
-// pool refuses with kMoved was not applied there, and is issued again in the new one.
+// pool refuses with kMoved was not applied there, and is issued again in the new one. A fenced
+// process follows too, but only reads.
 //
 // close_session() closes all of `pools`. Once the result is destroyed with unfinished requests,
 // `pools` must be destroyed too before the event loop continues.
-std::unique_ptr<PoolClient> create_volume_client(Clock& clock, std::shared_ptr<PoolClientSet> pools,
-                                                 const PoolLocator& pool, VolumeId volume_id,
-                                                 ExpectedVolume expected = {});
+std::unique_ptr<MoveFollowingClient> create_volume_client(Clock& clock,
+                                                          std::shared_ptr<PoolClientSet> pools,
+                                                          const PoolLocator& pool,
+                                                          VolumeId volume_id,
+                                                          ExpectedVolume expected = {});
 
 }  // namespace pairstore

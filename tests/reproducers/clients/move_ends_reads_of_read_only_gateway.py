@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """Gateways follow a move, and a fenced process can still read a mapped volume.
 
 db1 runs a read-only gateway and a writer. db2 takes the claim, and the read-only gateway continues

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """An orderly exit releases the claim.
 
 The volume of an idle gateway moves, and the gateway then exits in order. db2 is refused until an
