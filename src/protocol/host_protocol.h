@@ -19,6 +19,8 @@ inline constexpr uint32_t kMaxMapSize = 256 * kMiB;       // Of one kMapAllocati
 inline constexpr uint32_t kMaxCommandSize = 16 * kKiB;    // Of any other request's payload.
 // Upper bound (exclusive) of sequence_number - first_unanswered.
 inline constexpr uint64_t kSequenceWindowSize = 16384;
+// In a session's results, stands for a request that has no ErrorCode yet.
+inline constexpr uint8_t kNotExecuted = 255;
 
 enum class HostOpcode : uint32_t {
   kRead = 1,           // The reply's payload is the data.

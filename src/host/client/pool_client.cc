@@ -252,13 +252,16 @@ class SessionClient final : public PoolClient {
                                                                              : open_and_fence());
   }
 
+  Task<Result<Bytes>> send_resume_command() {
+    proto::Command command;
+    command.mutable_access()->mutable_resume_writes();
+    return exchange_message(HostOpcode::kCommand, command.SerializeAsString(), Purpose::kSession);
+  }
+
   Task<Status> resume_writes() {
     const ClientId client_id = get_statistics().client_id;
     dispatcher_.set_session(client_id, /*is_ready=*/false);
-    proto::Command command;
-    command.mutable_access()->mutable_resume_writes();
-    const auto reply = co_await exchange_message(HostOpcode::kCommand, command.SerializeAsString(),
-                                                 Purpose::kSession);
+    const auto reply = co_await send_resume_command();
     if (!reply) co_return forward_error(reply);
     if (on_resumption_) on_resumption_();
     dispatcher_.set_session(client_id, /*is_ready=*/true);
@@ -344,6 +347,13 @@ class SessionClient final : public PoolClient {
     }
     const Status status = co_await reattach_volumes();
     if (!status) co_return status;
+    if (grant->has_expired_results() && dispatcher_.has_writes_in_doubt()) {
+      // The pool refuses any change of an outdated copy of this process, which must not take the
+      // original's results for its own.
+      const auto reply = co_await send_resume_command();
+      if (!reply) co_return forward_error(reply);
+      dispatcher_.resolve_writes_in_doubt(grant->expired_results());
+    }
     if (on_resumption_ && grant->client_id() != first_client_id_) on_resumption_();
     dispatcher_.set_session(grant->client_id(), /*is_ready=*/true);
     co_return status;

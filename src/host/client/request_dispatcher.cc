@@ -99,6 +99,7 @@ void RequestDispatcher::cancel_operations(absl::FunctionRef<bool(const Operation
 void RequestDispatcher::set_session(ClientId client_id, bool is_ready) {
   client_id_ = client_id;
   is_session_ready_ = is_ready;
+  if (is_ready && has_writes_in_doubt()) resolve_writes_in_doubt({});
   ready_sequence_number_ = window_.get_next_sequence_number();
   channel_.set_keepalive_client_id(client_id);
   send_new_requests();
@@ -111,6 +112,7 @@ void RequestDispatcher::fail_permanently(const Error& error) {
     logger_->log_error("all requests to pool {} now fail: {}", pool_name_, error.message);
   }
   channel_.close();
+  resolve_writes_in_doubt({});
   window_.abandon_operations(TimePoint::max(), error);
   completion_timer_->start(kCompletionDelay);
   if (!group_ || error.code != ErrorCode::kFenced || !group_->fence_status) return;
@@ -267,16 +269,43 @@ void RequestDispatcher::resume_deferred_volumes() {
   send_new_requests();
 }
 
+Status RequestDispatcher::make_expiry_error(ClientId expired_id) const {
+  return make_error(ErrorCode::kSessionExpired,
+                    "session {} in pool {} expired while the request was unanswered, so "
+                    "it may or may not have been applied; read back or repeat it",
+                    expired_id, pool_name_);
+}
+
+void RequestDispatcher::resolve_writes_in_doubt(const proto::SessionResults& expired) {
+  window_.resolve_requests_in_doubt([&](const HostRequest& header) -> std::optional<Status> {
+    if (header.client_id != expired.client_id() ||
+        header.sequence_number < expired.first_unanswered()) {
+      return make_expiry_error(header.client_id);
+    }
+    const uint64_t index = header.sequence_number - expired.first_unanswered();
+    const uint8_t result = index < expired.results().size()
+                               ? static_cast<uint8_t>(expired.results()[index])
+                               : kNotExecuted;
+    if (result == kNotExecuted) return std::nullopt;
+    const auto code = static_cast<ErrorCode>(result);
+    if (code == ErrorCode::kWritesSuspended) return std::nullopt;
+    return code == ErrorCode::kOk ? Status() : make_error(code, "{}", describe_error_code(code));
+  });
+  completion_timer_->start(kCompletionDelay);
+}
+
 void RequestDispatcher::handle_session_expiry(Request& request) {
   const ClientId expired_id = request.header.client_id;
   // The refusal proves that one transmission was not applied. An earlier one may have been.
   if (request.is_mutating() && request.send_count > 1) {
     record_probe("client.expired_with_unknown_outcome");
-    window_.finish_request(
-        request, make_error(ErrorCode::kSessionExpired,
-                            "session {} in pool {} expired while the request was unanswered, so "
-                            "it may or may not have been applied; read back or repeat it",
-                            expired_id, pool_name_));
+    request.is_in_doubt = is_block_mutation(request.header.opcode) &&
+                          (!is_session_ready_ || expired_id == client_id_);
+    if (request.is_in_doubt) {
+      window_.reissue_request(request);
+    } else {
+      window_.finish_request(request, make_expiry_error(expired_id));
+    }
   } else {
     record_probe("client.reissued_after_expiry");
     window_.reissue_request(request);

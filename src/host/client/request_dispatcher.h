@@ -42,6 +42,12 @@ class RequestDispatcher {
   void cancel_operations(absl::FunctionRef<bool(const Operation&)> is_selected);
   // New requests carry client_id. Those that need a session wait until is_ready.
   void set_session(ClientId client_id, bool is_ready);
+  // A resent write is in doubt from the expiry of its session until resolve_writes_in_doubt(). It
+  // fails if the next session becomes ready before that.
+  [[nodiscard]] bool has_writes_in_doubt() const { return window_.has_requests_in_doubt(); }
+  // Completes the writes that the expired session executed, and reissues its others. Those of any
+  // other session fail.
+  void resolve_writes_in_doubt(const proto::SessionResults& expired);
   // See ConnectionBinder.
   void enable_binding() { binder_.enable(); }
   // Closes the connections, and fails every unfinished and every later operation with error.
@@ -70,6 +76,7 @@ class RequestDispatcher {
   void handle_error(Request& request, Error error);
   void handle_deferral(Request& request, const Error& error);
   void resume_deferred_volumes();
+  [[nodiscard]] Status make_expiry_error(ClientId expired_id) const;
   void handle_session_expiry(Request& request);
   void handle_write_suspension(Request& request);
   void expire_operations();

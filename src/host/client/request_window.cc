@@ -127,9 +127,28 @@ void RequestWindow::reissue_request(Request& request) {
   }
   reissues_.push_back({.operation = request.operation,
                        .header = request.header,
-                       .split_index = request.split_index});
+                       .split_index = request.split_index,
+                       .is_in_doubt = request.is_in_doubt});
   remove_request(request);
   advance_first_unanswered();
+}
+
+bool RequestWindow::has_requests_in_doubt() const {
+  return std::ranges::any_of(reissues_, &Request::is_in_doubt);
+}
+
+void RequestWindow::resolve_requests_in_doubt(
+    absl::FunctionRef<std::optional<Status>(const HostRequest&)> find_result) {
+  for (Request& request : std::exchange(reissues_, {})) {
+    const std::optional<Status> result =
+        std::exchange(request.is_in_doubt, false) ? find_result(request.header) : std::nullopt;
+    if (!result) {
+      reissues_.push_back(request);
+      continue;
+    }
+    if (!*result) record_error(request.operation, result->error());
+    release_operation(request.operation);
+  }
 }
 
 void RequestWindow::defer_request(Request& request, TimePoint resume_time) {

@@ -59,6 +59,7 @@ class RequestWindow {
     uint32_t send_count = 0;
     bool is_finished = false;
     bool needs_retry = false;
+    bool is_in_doubt = false;  // Its session has expired, and may have applied it.
   };
 
   // Requires that no request has been issued.
@@ -75,6 +76,11 @@ class RequestWindow {
   // Finishing and reissuing invalidate request. A reissued one gets a new request ID.
   void finish_request(Request& request, Status status);
   void reissue_request(Request& request);
+  [[nodiscard]] bool has_requests_in_doubt() const;
+  // Finishes each reissued request that is_in_doubt with find_result(its former header), unless
+  // that returns nullopt.
+  void resolve_requests_in_doubt(
+      absl::FunctionRef<std::optional<Status>(const HostRequest&)> find_result);
   // Invalidates request, which the pool has refused with kDeferred. It and the volume's later
   // requests wait here until resume_time, and then start slowly. Other volumes are not delayed.
   void defer_request(Request& request, TimePoint resume_time);

@@ -467,6 +467,14 @@ void AccessControl::record_write(ClientId client_id, VolumeId volume_id) {
   claims_.add_writer(volume_id, get_writer(client_id));
 }
 
+void AccessControl::record_expiry(ClientId client_id) {
+  if (claims_.has_strict_fences() && writer_sessions_.get_session(client_id).can_resume_writes &&
+      !claims_.list_session_volumes(client_id).empty()) {
+    sessions_.retain_session(client_id);
+  }
+  claims_.record_expiry(client_id);
+}
+
 void AccessControl::end_session(ClientId client_id, bool keeps_claims) {
   claims_.remove_session(client_id, keeps_claims);
   writer_sessions_.remove_session(client_id);

@@ -132,7 +132,7 @@ class AccessControl {
                                  claims_.get_rules(), request);
   }
   // Call before an expired session is closed.
-  void record_expiry(ClientId client_id) { claims_.record_expiry(client_id); }
+  void record_expiry(ClientId client_id);
   void end_session(ClientId client_id, bool keeps_claims);
   // False if a controller of an earlier release may have described the volume to an NVMe host,
   // which was without an NGUID. Linux removes a device whose identifiers change.

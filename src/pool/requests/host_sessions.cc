@@ -77,6 +77,9 @@ void HostSessions::open_session(const RequestContext& context, ByteSpan payload)
   proto::SessionGrant grant;
   grant.set_client_id(sessions_.find_client(*request));
   grant.set_accepts_identity(request->has_identity());
+  if (auto results = sessions_.find_expired_results(*request)) {
+    *grant.mutable_expired_results() = std::move(*results);
+  }
   record_activity(grant.client_id());
   replies_.send_read_reply(context, view_as_bytes(grant.SerializeAsString()),
                            state_.get_ring().get_head().offset);
@@ -110,6 +113,7 @@ Status HostSessions::check_identity(const proto::OpenSession& request) const {
 Status HostSessions::evict_session_if_full(CredentialId credential_id) {
   const Settings& settings = pool_.get_settings();
   const bool is_administrator = credential_id == kAdministratorCredentialId;
+  const AccessControl& access = state_.get_access();
   if (is_administrator ||
       sessions_.list_sessions(credential_id).size() < settings.connections.max_count_per_host) {
     if (sessions_.get_session_count() < settings.session.max_count) return {};
@@ -118,15 +122,18 @@ Status HostSessions::evict_session_if_full(CredentialId credential_id) {
       return {};
     }
   }
-  const auto oldest = sessions_.find_least_recently_active(
-      is_administrator ? std::nullopt : std::optional(credential_id));
-  if (!oldest) {
+  const auto is_writer = [&access](ClientId client_id) {
+    return !access.get_claims().list_session_volumes(client_id).empty();
+  };
+  const auto evicted_id = sessions_.select_session_to_evict(
+      is_administrator ? std::nullopt : std::optional(credential_id), is_writer);
+  if (!evicted_id) {
     return make_error(ErrorCode::kLimitExceeded,
                       "pool {} has its limit of {} sessions; raise session.max_count",
                       pool_.get_pool().name, settings.session.max_count);
   }
   record_probe("sessions.evicted");
-  expire_session(oldest->first);
+  expire_session(*evicted_id);
   return {};
 }
 

@@ -1,6 +1,7 @@
 #include "pool/state/session_table.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/test_hooks.h"
 #include "protocol/host_protocol.h"
@@ -9,7 +10,8 @@
 namespace pairstore {
 namespace {
 
-constexpr uint8_t kNotExecuted = 255;
+// Beyond it, the session that expired first is forgotten.
+constexpr size_t kMaxExpiredSessionCount = 4096;
 constexpr size_t kMaxInstanceNameSize = 512;
 // Client IDs start with the epoch, so that none is reused after an operator has accepted data loss.
 constexpr unsigned kClientIdEpochShift = 32;
@@ -37,24 +39,28 @@ DecodedSequenceNumber decode_number(const ProcessProgress& progress, uint64_t en
       .timestamp = static_cast<uint32_t>(encoded_number >> kTimestampShift) & kTimestampMask};
 }
 
+ProcessProgress decode_progress(const proto::PoolMetadata::HostSession& entry) {
+  return {.connection_token = entry.connection_token(),
+          .last_sequence_number = entry.last_sequence_number(),
+          .last_timestamp = entry.last_timestamp()};
+}
+
 }  // namespace
 
 void HostSessionTable::load(const proto::PoolMetadata& metadata) {
   sessions_.clear();
   history_.load(metadata);
   processes_.load(metadata);
+  expired_sessions_.assign(metadata.expired_sessions().begin(), metadata.expired_sessions().end());
   last_client_id_ = metadata.last_client_id();
   for (const auto& entry : metadata.sessions()) {
-    sessions_[entry.client_id()] = {
-        .owner = {entry.credential_id(), entry.first_client_id()},
-        .instance_name = entry.instance_name(),
-        .incarnation = entry.incarnation(),
-        .is_fenced = entry.is_fenced(),
-        .first_unanswered = entry.first_unanswered(),
-        .results = {entry.results().begin(), entry.results().end()},
-        .progress = {.connection_token = entry.connection_token(),
-                     .last_sequence_number = entry.last_sequence_number(),
-                     .last_timestamp = entry.last_timestamp()}};
+    sessions_[entry.client_id()] = {.owner = {entry.credential_id(), entry.first_client_id()},
+                                    .instance_name = entry.instance_name(),
+                                    .incarnation = entry.incarnation(),
+                                    .is_fenced = entry.is_fenced(),
+                                    .first_unanswered = entry.first_unanswered(),
+                                    .results = {entry.results().begin(), entry.results().end()},
+                                    .progress = decode_progress(entry)};
   }
 }
 
@@ -62,20 +68,27 @@ void HostSessionTable::save(proto::PoolMetadata& metadata) const {
   metadata.set_last_client_id(last_client_id_);
   history_.save(metadata);
   processes_.save(metadata);
+  metadata.mutable_expired_sessions()->Add(expired_sessions_.begin(), expired_sessions_.end());
   for (const auto& [client_id, session] : sessions_) {
-    auto& entry = *metadata.add_sessions();
-    entry.set_client_id(client_id);
-    entry.set_credential_id(session.owner.credential_id);
-    entry.set_first_client_id(session.owner.first_client_id);
-    entry.set_instance_name(session.instance_name);
-    entry.set_incarnation(session.incarnation);
-    entry.set_is_fenced(session.is_fenced);
-    entry.set_first_unanswered(session.first_unanswered);
-    entry.set_results(std::string(session.results.begin(), session.results.end()));
-    entry.set_connection_token(session.progress.connection_token);
-    entry.set_last_sequence_number(session.progress.last_sequence_number);
-    entry.set_last_timestamp(session.progress.last_timestamp);
+    *metadata.add_sessions() = encode_session(client_id, session);
   }
+}
+
+proto::PoolMetadata::HostSession HostSessionTable::encode_session(ClientId client_id,
+                                                                  const Session& session) {
+  proto::PoolMetadata::HostSession entry;
+  entry.set_client_id(client_id);
+  entry.set_credential_id(session.owner.credential_id);
+  entry.set_first_client_id(session.owner.first_client_id);
+  entry.set_instance_name(session.instance_name);
+  entry.set_incarnation(session.incarnation);
+  entry.set_is_fenced(session.is_fenced);
+  entry.set_first_unanswered(session.first_unanswered);
+  entry.set_results(std::string(session.results.begin(), session.results.end()));
+  entry.set_connection_token(session.progress.connection_token);
+  entry.set_last_sequence_number(session.progress.last_sequence_number);
+  entry.set_last_timestamp(session.progress.last_timestamp);
+  return entry;
 }
 
 std::vector<ClientId> HostSessionTable::list_sessions(CredentialId credential_id) const {
@@ -153,11 +166,16 @@ Status HostSessionTable::open_session(const proto::OpenSession& request, Epoch e
   last_client_id_ = std::max(last_client_id_ + 1, epoch << kClientIdEpochShift);
   const ClientId first_client_id =
       request.first_client_id() == 0 ? last_client_id_ : request.first_client_id();
-  sessions_[last_client_id_] = {
-      .owner = {request.credential_id(), first_client_id},
-      .instance_name = name,
-      .incarnation = request.incarnation(),
-      .progress = processes_.get_progress(request.credential_id(), first_client_id)};
+  ProcessProgress progress = processes_.get_progress(request.credential_id(), first_client_id);
+  // Without its progress, an outdated copy of the process could take those results for its own.
+  if (const auto* expired = find_expired_session(request);
+      expired != nullptr && progress.connection_token == 0) {
+    progress = decode_progress(*expired);
+  }
+  sessions_[last_client_id_] = {.owner = {request.credential_id(), first_client_id},
+                                .instance_name = name,
+                                .incarnation = request.incarnation(),
+                                .progress = progress};
   return {};
 }
 
@@ -172,6 +190,35 @@ void HostSessionTable::close_session(ClientId client_id) {
     return;
   history_.add_session(session.owner.credential_id, session.instance_name, client_id,
                        session.incarnation);
+}
+
+void HostSessionTable::retain_session(ClientId client_id) {
+  const auto session = find_session(client_id);
+  if (!session) return;
+  if (expired_sessions_.size() >= kMaxExpiredSessionCount) expired_sessions_.pop_front();
+  expired_sessions_.push_back(encode_session(client_id, **session));
+  expired_sessions_.back().clear_instance_name();
+}
+
+const proto::PoolMetadata::HostSession* HostSessionTable::find_expired_session(
+    const proto::OpenSession& request) const {
+  const auto entry = std::ranges::find_if(expired_sessions_, [&request](const auto& session) {
+    return session.client_id() == request.expired_client_id() &&
+           session.credential_id() == request.credential_id() &&
+           session.incarnation() == request.incarnation();
+  });
+  return entry == expired_sessions_.end() ? nullptr : &*entry;
+}
+
+std::optional<proto::SessionResults> HostSessionTable::find_expired_results(
+    const proto::OpenSession& request) const {
+  const auto* session = find_expired_session(request);
+  if (session == nullptr) return std::nullopt;
+  proto::SessionResults results;
+  results.set_client_id(session->client_id());
+  results.set_first_unanswered(session->first_unanswered());
+  results.set_results(session->results());
+  return results;
 }
 
 std::vector<ClientId> HostSessionTable::fence_earlier_sessions(
@@ -265,15 +312,18 @@ std::vector<ClientId> HostSessionTable::list_inactive_sessions(TimePoint time,
   return client_ids;
 }
 
-std::optional<std::pair<ClientId, TimePoint>> HostSessionTable::find_least_recently_active(
-    std::optional<CredentialId> credential_id) const {
-  std::optional<std::pair<ClientId, TimePoint>> oldest;
+std::optional<ClientId> HostSessionTable::select_session_to_evict(
+    std::optional<CredentialId> credential_id, absl::FunctionRef<bool(ClientId)> is_writer) const {
+  std::optional<ClientId> selected_id;
+  std::tuple<bool, TimePoint, bool> lowest_rank;
   for (const auto& [client_id, session] : sessions_) {
     if (credential_id && session.owner.credential_id != *credential_id) continue;
-    if (!oldest || session.last_activity < oldest->second)
-      oldest = {client_id, session.last_activity};
+    const std::tuple rank(!session.is_fenced, session.last_activity, is_writer(client_id));
+    if (selected_id && rank >= lowest_rank) continue;
+    selected_id = client_id;
+    lowest_rank = rank;
   }
-  return oldest;
+  return selected_id;
 }
 
 Result<const HostSessionTable::Session*> HostSessionTable::find_session(ClientId client_id) const {

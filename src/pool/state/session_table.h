@@ -57,6 +57,11 @@ class HostSessionTable {
 
   Status open_session(const proto::OpenSession& request, Epoch epoch);
   void close_session(ClientId client_id);
+  // Keeps an open session that is about to expire, for find_expired_results().
+  void retain_session(ClientId client_id);
+  // Returns the results of the session that request replaces, if it has been retained.
+  [[nodiscard]] std::optional<proto::SessionResults> find_expired_results(
+      const proto::OpenSession& request) const;
   // Requires that the session exists.
   void set_connection_token(ClientId client_id, uint64_t token) {
     sessions_.at(client_id).progress.connection_token = token;
@@ -92,8 +97,10 @@ class HostSessionTable {
   // Returns up to max_count sessions whose last activity was before time.
   [[nodiscard]] std::vector<ClientId> list_inactive_sessions(TimePoint time,
                                                              size_t max_count) const;
-  [[nodiscard]] std::optional<std::pair<ClientId, TimePoint>> find_least_recently_active(
-      std::optional<CredentialId> credential_id = std::nullopt) const;
+  // A fenced session precedes all others. Of equally active ones, as after a takeover, those for
+  // which is_writer is true come last.
+  [[nodiscard]] std::optional<ClientId> select_session_to_evict(
+      std::optional<CredentialId> credential_id, absl::FunctionRef<bool(ClientId)> is_writer) const;
 
  private:
   struct Session {
@@ -112,9 +119,14 @@ class HostSessionTable {
     }
   };
 
+  static proto::PoolMetadata::HostSession encode_session(ClientId client_id,
+                                                         const Session& session);
+  [[nodiscard]] const proto::PoolMetadata::HostSession* find_expired_session(
+      const proto::OpenSession& request) const;
   [[nodiscard]] Result<const Session*> find_session(ClientId client_id) const;
 
   std::map<ClientId, Session> sessions_;
+  std::deque<proto::PoolMetadata::HostSession> expired_sessions_;  // The oldest is first.
   InstanceHistory history_;
   ProcessHistory processes_;
   ClientId last_client_id_ = 0;

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A takeover fails no write, and at a host's limit of 256 sessions a new one replaces the host's
 longest-silent session.
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """An outage delays a gateway's requests, and fails none.
 
 With session.expiry = 4s, a gateway is cut off for 8 s with one write in flight. The write gets EIO.

@@ -147,5 +147,44 @@ TEST(SessionTableTest, LongRunningClientReturnsAfterAnExpiryAlthoughTheHistoryIs
   EXPECT_TRUE(history.check_request(make_open_request("database", 1, 1)));
 }
 
+TEST(SessionTableTest, ResultsOfARetainedSessionSurviveACheckpointAndGoOnlyToItsProcess) {
+  HostSessionTable table;
+  proto::OpenSession request;
+  request.set_incarnation(7);
+  ASSERT_TRUE(table.open_session(request, /*epoch=*/1));
+  const ClientId client_id = table.get_last_client_id();
+  table.record_result(client_id, /*sequence_number=*/5, /*first_unanswered=*/4, ErrorCode::kOk);
+  table.retain_session(client_id);
+  table.close_session(client_id);
+  proto::PoolMetadata metadata;
+  table.save(metadata);
+  HostSessionTable loaded;
+  loaded.load(metadata);
+
+  request.set_expired_client_id(client_id);
+  const auto results = loaded.find_expired_results(request).value_or(proto::SessionResults());
+  EXPECT_EQ(results.first_unanswered(), 4);
+  EXPECT_EQ(results.results(), std::string("\xff\x00", 2));
+  request.set_incarnation(8);
+  EXPECT_FALSE(loaded.find_expired_results(request));
+}
+
+TEST(SessionTableTest, EvictionAfterATakeoverTakesFencedSessionsFirstAndWritersLast) {
+  HostSessionTable table;
+  std::vector<ClientId> client_ids;
+  for (const char* instance_name : {"writer", "reader", "job", "job"}) {
+    proto::OpenSession request;
+    request.set_instance_name(instance_name);
+    ASSERT_TRUE(table.open_session(request, /*epoch=*/1));
+    client_ids.push_back(table.get_last_client_id());
+  }
+  table.fence_earlier_sessions(client_ids[3]);
+  const auto is_writer = [&](ClientId client_id) { return client_id == client_ids[0]; };
+  for (const size_t index : {2, 1, 3, 0}) {
+    EXPECT_EQ(table.select_session_to_evict(std::nullopt, is_writer), client_ids[index]);
+    table.close_session(client_ids[index]);
+  }
+}
+
 }  // namespace
 }  // namespace pairstore

@@ -188,16 +188,44 @@ TEST_F(PoolClientTest, RepeatsOnlyCertainlyUnappliedRequestsAfterSessionExpiry) 
   announce_owner(1, 2);
   start_write(512);
   for (int count = 0; count < 3; ++count) take_request(1).send_reply(kSessionExpired);
-  EXPECT_THAT(get_results(), ElementsAre(kSessionExpired));
-  EXPECT_THAT(error_message_, HasSubstr("may or may not have been applied"));
 
   const Request open = take_request(1);
   EXPECT_EQ(open.parse_payload<proto::OpenSession>().expired_client_id(), kClientId);
   open.grant_session(kClientId + 1);
+  EXPECT_THAT(get_results(), ElementsAre(kSessionExpired));
+  EXPECT_THAT(error_message_, HasSubstr("may or may not have been applied"));
   EXPECT_EQ(take_request(1).header.opcode, HostOpcode::kRead);
   const Request write = take_request(1);
   EXPECT_EQ(write.header.client_id, kClientId + 1);
   EXPECT_EQ(write.header.offset, 512);
+  EXPECT_THAT(get_requests(1), IsEmpty());
+}
+
+TEST_F(PoolClientTest, RepeatsOnlyTheWritesThatTheExpiredSessionHasNotExecuted) {
+  open_session();
+  start_write(0);
+  start_write(512);
+  start_write(1024);
+  announce_owner(1, 2);
+  proto::SessionGrant grant;
+  grant.set_client_id(kClientId + 1);
+  proto::SessionResults& expired = *grant.mutable_expired_results();
+  expired.set_client_id(kClientId);
+  expired.set_results(std::string("\xff\x00", 2));
+  for (int count = 0; count < 3; ++count) {
+    const Request write = take_request(1);
+    if (count == 0) expired.set_first_unanswered(write.header.sequence_number);
+    write.send_reply(kSessionExpired);
+  }
+  take_request(1).send_reply(kOk, grant.SerializeAsString());
+  const Request resumption = take_request(1);
+  EXPECT_TRUE(resumption.parse_payload<proto::Command>().access().has_resume_writes());
+  EXPECT_THAT(get_results(), IsEmpty());
+
+  resumption.send_reply(kOk);
+  EXPECT_THAT(get_results(), ElementsAre(kOk));
+  EXPECT_EQ(take_request(1).header.offset, 0);
+  EXPECT_EQ(take_request(1).header.offset, 1024);
   EXPECT_THAT(get_requests(1), IsEmpty());
 }
 
