@@ -1,30 +1,41 @@
 #include "cli/deployment/etcd_member.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <thread>
 
 #include "config/tls_config.h"
 #include "protocol/api/etcd_members.h"
 #include "runtime/linux/socket.h"
+#include "runtime/linux/socket_listener.h"
 #include "runtime/process/process_handle.h"
 
 namespace pairstore {
 namespace {
 
 constexpr Duration kEtcdProbeTimeout = std::chrono::milliseconds(500);
+// etcd drops a request that it has forwarded to a failed leader.
+constexpr Duration kEtcdChangeTimeout = std::chrono::seconds(2);
+// Outlasts an election, and the 5 s for which the members must be connected before an addition.
+constexpr Duration kEtcdReplacementTimeout = std::chrono::seconds(30);
+
+std::string make_etcd_url(const ClusterConfig& config, const Address& address) {
+  return (is_tls_required(config, address) ? "https://" : "http://") + address.to_string();
+}
+
+std::string make_etcd_peer_url(const ClusterConfig& config, Address address) {
+  ++address.port;
+  return make_etcd_url(config, address);
+}
 
 std::vector<std::string> make_etcd_arguments(const ClusterConfig& config,
                                              const EtcdMemberConfig& member,
                                              const Address& listen_address) {
-  const auto make_url = [&config](const Address& address) {
-    return (is_tls_required(config, address) ? "https://" : "http://") + address.to_string();
-  };
-  const auto make_peer_url = [&make_url](Address address) {
-    ++address.port;
-    return make_url(address);
-  };
+  const auto make_url = std::bind_front(make_etcd_url, std::cref(config));
+  const auto make_peer_url = std::bind_front(make_etcd_peer_url, std::cref(config));
   std::vector<std::string> peers;
   peers.reserve(config.etcd_members.size());
   for (const EtcdMemberConfig& peer : config.etcd_members) {
@@ -57,10 +68,78 @@ std::vector<std::string> make_etcd_arguments(const ClusterConfig& config,
   return arguments;
 }
 
+// The removal of member would stop another instance of it, and etcd refuses the addition that
+// follows while any other member is down.
+Status check_member_is_replaceable(const ClusterConfig& config, const EtcdMemberConfig& member) {
+  if (Status status = check_local_address(member.address); !status) return status;
+  const TlsOptions identity = get_tls_options(config, member.name);
+  for (const EtcdMemberConfig& other : config.etcd_members) {
+    const bool is_running = HttpClient::connect(add_tls_options(config, other.name, other.address),
+                                                kEtcdChangeTimeout, &identity)
+                                .has_value();
+    if (is_running && other.name == member.name) {
+      return make_error(ErrorCode::kFailedPrecondition, "etcd member {} already runs at {}",
+                        member.name, member.address.to_string());
+    }
+    if (!is_running && other.name != member.name) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "etcd member {} has no data, and cannot be replaced while {} is down; start "
+          "that member first",
+          member.name, other.name);
+    }
+  }
+  return {};
+}
+
+// Raft forbids a member to return under its ID without its log and its vote. So if the cluster of
+// peer has seen member run, this replaces it with a new member. Returns true if that cluster waits
+// for member to join.
+Result<bool> replace_emptied_member(const ClusterConfig& config, const EtcdMemberConfig& member,
+                                    const EtcdMemberConfig& peer) {
+  const TlsOptions identity = get_tls_options(config, member.name);
+  const auto send_request = [&](std::string_view operation, const Json& body) -> Result<Json> {
+    const auto client = HttpClient::connect(add_tls_options(config, peer.name, peer.address),
+                                            kEtcdChangeTimeout, &identity);
+    return client ? send_etcd_member_request(**client, operation, body) : forward_error(client);
+  };
+  const Json peer_urls = Json::array({make_etcd_peer_url(config, member.address)});
+  const auto is_own_entry = [&peer_urls](const Json& entry) {
+    return entry.contains("ID") && entry.value("peerURLs", Json()) == peer_urls;
+  };
+  std::string last_error = "timeout";
+  const auto deadline = std::chrono::steady_clock::now() + kEtcdReplacementTimeout;
+  while (std::chrono::steady_clock::now() < deadline) {
+    Result<Json> reply = send_request("list", Json::object());
+    if (reply) {
+      const Json entries = reply->at("members");
+      const auto entry = absl::c_find_if(entries, is_own_entry);
+      if (entry == entries.end()) {
+        reply = send_request("add", {{"peerURLs", peer_urls}});
+      } else if (entry->contains("clientURLs")) {
+        const Status status = check_member_is_replaceable(config, member);
+        if (!status) return forward_error(status);
+        reply = send_request("remove", {{"ID", entry->at("ID")}});
+      } else {
+        // A member that has never run has a name only if it belongs to the initial cluster.
+        return !entry->contains("name");
+      }
+    }
+    if (!reply) last_error = reply.error().message;
+    std::this_thread::sleep_for(kEtcdProbeTimeout);
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "etcd member {} has no data, and {} cannot replace it: {}; start the other "
+                    "members, or stop all members, empty their directories and start them again",
+                    member.name, peer.name, last_error);
+}
+
 // A member without data would form a second cluster beside a running one that does not expect it.
-Status check_running_members(const ClusterConfig& config, const EtcdMemberConfig& member) {
+// Returns true if member must join a running cluster.
+Result<bool> check_running_members(const ClusterConfig& config, const EtcdMemberConfig& member) {
   std::error_code error;
-  if (std::filesystem::exists(member.directory + "/member", error)) return {};
+  if (std::filesystem::exists(member.directory + "/member/wal", error)) return false;
+  const EtcdMemberConfig* running_peer = nullptr;
   const TlsOptions identity = get_tls_options(config, member.name);
   for (const EtcdMemberConfig& peer : config.etcd_members) {
     if (peer.name == member.name) continue;
@@ -68,9 +147,15 @@ Status check_running_members(const ClusterConfig& config, const EtcdMemberConfig
                                             kEtcdProbeTimeout, &identity);
     if (!client) continue;
     Status status = check_etcd_member_count(**client, peer, config.etcd_members.size());
-    if (!status && !status.error().is_retryable()) return status;
+    // An interrupted replacement leaves a cluster of several members that lacks one.
+    if (!status && config.etcd_members.size() > 2 &&
+        check_etcd_member_count(**client, peer, config.etcd_members.size() - 1)) {
+      status = {};
+    }
+    if (!status && !status.error().is_retryable()) return forward_error(status);
+    if (status) running_peer = &peer;
   }
-  return {};
+  return running_peer == nullptr ? false : replace_emptied_member(config, member, *running_peer);
 }
 
 }  // namespace
@@ -82,14 +167,15 @@ Status run_etcd_member(const ClusterConfig& config, const std::string& node_name
                       "the cluster file has no etcd member '{}'; see `pairstore config nodes`",
                       node_name);
   }
-  if (Status checked = check_running_members(config, *member); !checked) return checked;
+  const Result<bool> is_joining = check_running_members(config, *member);
+  if (!is_joining) return forward_error(is_joining);
   // etcd listens only on IP addresses.
   const Result<Address> listen_address = resolve_host_name(member->address);
   if (!listen_address) return forward_error(listen_address);
-  const Status status =
-      replace_process({.executable = "etcd",
-                       .arguments = make_etcd_arguments(config, *member, *listen_address),
-                       .environment = get_environment()});
+  std::vector<std::string> arguments = make_etcd_arguments(config, *member, *listen_address);
+  if (*is_joining) arguments.emplace_back("--initial-cluster-state=existing");
+  const Status status = replace_process(
+      {.executable = "etcd", .arguments = std::move(arguments), .environment = get_environment()});
   return make_error(status.error().code, "{}; install the package etcd-server",
                     status.error().message);
 }

@@ -2,8 +2,13 @@
 
 #include "config/cluster_config.h"
 #include "protocol/api/http_client.h"
+#include "protocol/api/json.h"
 
 namespace pairstore {
+
+// Calls /v3/cluster/member/OPERATION. Fails with kUnavailable unless the response lists members.
+Result<Json> send_etcd_member_request(HttpClient& client, std::string_view operation,
+                                      const Json& body = Json::object());
 
 // Asks member, to which client is connected, for the members of its etcd cluster. Fails with
 // kFailedPrecondition if they are fewer than listed_count, the number in the cluster file: the

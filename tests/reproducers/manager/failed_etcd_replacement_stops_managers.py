@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """The managers work while a majority of etcd runs, and an emptied member can rejoin.
 
 One of five members is down while another starts with an empty directory. That removes its old ID,
