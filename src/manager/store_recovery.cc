@@ -150,7 +150,8 @@ Status StoreRecovery::recover_without_offline_pair(const Membership& membership,
 Status StoreRecovery::recover_volume_names(const std::vector<PoolLocator>& pools) {
   // An outdated intent excludes its name from the copy, and its resolution can delete the entry.
   Status status = changes_.resolve_intents(pools, kRecoveryTimeout);
-  if (status) status = catalog_.delete_entries_of_removed_pools();
+  const Result<Membership> membership = status ? catalog_.read_membership() : forward_error(status);
+  status = membership ? membership->check_pairs_are_configured() : forward_error(membership);
   return status ? catalog_.index_pools(pools, kRecoveryTimeout) : status;
 }
 

@@ -57,6 +57,26 @@ std::vector<Correction> find_corrections(const StoredValues& entries, const Loca
   return corrections;
 }
 
+// Returns the corrections for the entries that name a removed pool. A name stays in use while a
+// member that was not queried may hold it, such as the source of a move to the removed pool.
+std::vector<Correction> find_corrections_of_removed_pools(const StoredValues& entries,
+                                                          const Locations& locations,
+                                                          const Membership& membership,
+                                                          bool is_every_member_queried) {
+  std::vector<Correction> corrections;
+  // The pools of a member pair that the cluster file lacks would look removed.
+  if (!membership.check_pairs_are_configured()) return corrections;
+  for (const auto& [name, entry] : entries) {
+    if (membership.is_member_pool(entry.value)) continue;
+    if (const auto location = locations.find(name); location != locations.end()) {
+      corrections.push_back({name, entry.revision, *location->second.begin()});
+    } else if (is_every_member_queried) {
+      corrections.push_back({name, entry.revision, std::nullopt});
+    }
+  }
+  return corrections;
+}
+
 Status check_names_are_unique(Locations locations, const StoredValues& entries,
                               const std::set<std::string>& queried_pools) {
   for (auto& [name, pool_names] : locations) {
@@ -207,7 +227,7 @@ Status Catalog::fence_pool(const PoolLocator& pool, Duration timeout) {
 }
 
 Status Catalog::synchronize_pools(const std::vector<PoolLocator>& pools, Duration timeout) {
-  const Result<StoredValues> entries = store_.read_prefix(kVolumePrefix);
+  Result<StoredValues> entries = store_.read_prefix(kVolumePrefix);
   const auto abandoned_copies =
       entries ? store_.read_prefix(kAbandonedCopyPrefix) : forward_error(entries);
   if (!abandoned_copies) return forward_error(abandoned_copies);
@@ -233,19 +253,21 @@ Status Catalog::synchronize_pools(const std::vector<PoolLocator>& pools, Duratio
   Locations holders = omit_abandoned_copies(locations, *abandoned_copies, queried_pools);
   holders.insert(moving_names.begin(), moving_names.end());
   Status applied = apply_corrections(store_, find_corrections(*entries, holders, queried_pools));
-  if (applied && !abandoned_copies->empty() && includes_every_member(queried_pools)) {
+  const Result<Membership> membership = applied ? read_membership() : forward_error(applied);
+  if (!membership) return forward_error(membership);
+  const bool is_every_member_queried = std::ranges::all_of(
+      membership->list_member_pools(),
+      [&](const PoolLocator& pool) { return queried_pools.contains(pool.get_pool().name); });
+  const std::vector<Correction> released =
+      find_corrections_of_removed_pools(*entries, holders, *membership, is_every_member_queried);
+  applied = apply_corrections(store_, released);
+  for (const Correction& correction : released) entries->erase(correction.volume_name);
+  if (applied && !abandoned_copies->empty() && is_every_member_queried) {
     applied =
         forget_abandoned_copies(store_, *abandoned_copies, locations, moving_names, queried_pools);
   }
   if (!applied) return applied;
   return status ? check_names_are_unique(locations, *entries, queried_pools) : status;
-}
-
-bool Catalog::includes_every_member(const std::set<std::string>& pool_names) {
-  const Result<Membership> membership = read_membership();
-  return membership && std::ranges::all_of(membership->list_member_pools(), [&](const auto& pool) {
-           return pool_names.contains(pool.get_pool().name);
-         });
 }
 
 Status Catalog::copy_names(const std::vector<PoolLocator>& pools, Duration timeout) {
@@ -258,20 +280,6 @@ Status Catalog::index_pools(const std::vector<PoolLocator>& pools, Duration time
     if (Status fenced = fence_pool(pool, timeout); !fenced) return fenced;
   }
   return copy_names(pools, timeout);
-}
-
-Status Catalog::delete_entries_of_removed_pools() {
-  const Result<StoredValues> entries = store_.read_prefix(kVolumePrefix);
-  const Result<Membership> membership = entries ? read_membership() : forward_error(entries);
-  if (!membership) return forward_error(membership);
-  if (Status configured = membership->check_pairs_are_configured(); !configured) return configured;
-  std::vector<Correction> deletions;
-  for (const auto& [name, entry] : *entries) {
-    if (!membership->is_member_pool(entry.value)) {
-      deletions.push_back({name, entry.revision, std::nullopt});
-    }
-  }
-  return apply_corrections(store_, deletions);
 }
 
 Status Catalog::index_pairs(Duration timeout) {

@@ -50,15 +50,14 @@ class Catalog {
 
   // Makes pool refuse the command of every change that has started so far.
   Status fence_pool(const PoolLocator& pool, Duration timeout);
-  // Makes the entries for pools match their contents. Reports pools that do not answer and names
-  // that are in two pools, after it has corrected all other entries.
+  // Makes the entries for pools match their contents, and corrects those of removed pools. Reports
+  // pools that do not answer and names that are in two pools, after it has corrected all other
+  // entries.
   Status synchronize_pools(const std::vector<PoolLocator>& pools, Duration timeout);
   // The same, but a name that is in two pools is no error.
   Status copy_names(const std::vector<PoolLocator>& pools, Duration timeout);
   // Fences pools and then copies their names, so that no unfinished change can add another.
   Status index_pools(const std::vector<PoolLocator>& pools, Duration timeout);
-  // Fails if the cluster file lacks a member pair, whose pools would look removed.
-  Status delete_entries_of_removed_pools();
   // Makes every kIndexing pair kActive.
   Status index_pairs(Duration timeout);
 
@@ -68,8 +67,6 @@ class Catalog {
   // Asks every pool, and points the entry to one that lists the family, unless it has changed since
   // revision. Fails if the pools that answer lack the family, and another one does not answer.
   Result<Presence> correct_entry(const std::string& name, Revision revision, Duration timeout);
-  // False if the membership cannot be read.
-  bool includes_every_member(const std::set<std::string>& pool_names);
   Result<PoolLocator> search_pools(const std::string& name, Duration timeout);
   // Returns the pool that lists the name's family, or else one that takes part in its move.
   Result<LocatedFamily> find_holder(const std::string& name, Duration timeout);

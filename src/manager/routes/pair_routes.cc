@@ -113,7 +113,7 @@ Status check_pair_is_empty(Manager& manager, const std::vector<PoolLocator>& poo
 Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
   const std::string& name = request.parameters.at("name");
   const auto pools = find_pair_pools(manager.cluster_file.load_config(), name);
-  const Status status = manager.catalog.update_membership(
+  Status status = manager.catalog.update_membership(
       [&](Membership& membership) -> Status {
         const Membership previous = membership;
         const PairState state = std::exchange(membership.states[name], PairState::kUnused);
@@ -130,7 +130,14 @@ Result<ApiResponse> remove_pair(Manager& manager, const ApiRequest& request) {
                           format_pair_state(state));
       },
       request.id);
-  return make_status_response(status ? confirm_membership(manager, request) : status);
+  if (status) status = confirm_membership(manager, request);
+  const auto remaining = status ? manager.catalog.read_membership() : forward_error(status);
+  if (remaining && !pools) {
+    // Frees the names of a lost pair's volumes. A reconciler repeats it if a pool is offline.
+    constexpr Duration kCopyTimeout = std::chrono::seconds(1);
+    std::ignore = manager.catalog.copy_names(remaining->list_member_pools(), kCopyTimeout);
+  }
+  return make_status_response(status);
 }
 
 Result<ApiResponse> rebuild_catalog(Manager& manager, const ApiRequest& request) {

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """The catalog keeps no orphan, and `pair remove` gives up a lost pair.
 
 pair0 is lost for good. The operator deletes it from the cluster file and runs `pair remove pair0`.
