@@ -57,8 +57,8 @@ void RangeCopier::abort_copy(const Error& error) {
   condition_.notify_all();
 }
 
-Task<Result<ChangeSet>> RangeCopier::split_by_allocation(VolumeId source_id,
-                                                         const RangeSet& ranges) {
+Task<Result<ChangeSet>> RangeCopier::split_ranges(PoolClient& client, VolumeId volume_id,
+                                                  const RangeSet& ranges) {
   ChangeSet changes;
   const auto& end_offsets = ranges.get_end_offsets();
   proto::AllocationMap map;
@@ -70,7 +70,7 @@ Task<Result<ChangeSet>> RangeCopier::split_by_allocation(VolumeId source_id,
         map_end = offset + kMaxMapSize;
         map_end = std::min(map_end, std::prev(end_offsets.lower_bound(map_end))->second);
         Completion<Result<proto::AllocationMap>> completion;
-        source_.map_allocation(source_id, offset, map_end - offset, completion.make_callback());
+        client.map_allocation(volume_id, offset, map_end - offset, completion.make_callback());
         Result<proto::AllocationMap> result = co_await completion;
         // Leaves the client's call stack, so that the caller may destroy the client.
         co_await sleep_for(clock_, Duration::zero());

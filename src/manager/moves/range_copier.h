@@ -56,7 +56,14 @@ class RangeCopier {
   void abort_copy(const Error& error);
 
   // Divides ranges into the source's data and holes. ranges must stay valid until it returns.
-  Task<Result<ChangeSet>> split_by_allocation(VolumeId source_id, const RangeSet& ranges);
+  Task<Result<ChangeSet>> split_by_allocation(VolumeId source_id, const RangeSet& ranges) {
+    return split_ranges(source_, source_id, ranges);
+  }
+  // The same for the destination's data and holes.
+  Task<Result<ChangeSet>> split_by_destination_allocation(VolumeId destination_id,
+                                                          const RangeSet& ranges) {
+    return split_ranges(destination_, destination_id, ranges);
+  }
   // Starts to read ranges of a snapshot, which a later submit_changes() must copy. Returns false if
   // too much has been read ahead for that.
   bool try_read_ahead(VolumeId snapshot_id, const RangeSet& ranges);
@@ -79,6 +86,8 @@ class RangeCopier {
   };
   using ReadKey = std::tuple<VolumeId, uint64_t /*offset*/, uint64_t /*length*/>;
 
+  Task<Result<ChangeSet>> split_ranges(PoolClient& client, VolumeId volume_id,
+                                       const RangeSet& ranges);
   std::shared_ptr<SourceRead> start_read(VolumeId source_id, uint64_t offset, uint64_t length);
   Task<> reserve_request(uint64_t buffer_size);
   void copy_range(VolumeId source_id, VolumeId destination_id, uint64_t offset, uint64_t length);

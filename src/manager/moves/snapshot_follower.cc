@@ -69,22 +69,56 @@ Task<Status> SnapshotFollower::apply_changes(const ChangesByVolume& uncopied_cha
   if (status) status = co_await synchronize_mapped_hosts(context_, items);
   if (status) status = co_await update_existing_images();
   uint64_t shared_bytes = 0;
+  uint64_t unshared_bytes = 0;
   for (const auto& entry : new_snapshots_) {
     if (!status || entry.second.empty()) continue;
-    shared_bytes += get_reserved_size(images_.at(entry.first));
     RangeSet ranges;
     if (const auto changes = uncopied_changes.find(entry.first);
         changes != uncopied_changes.end()) {
       ranges.add_set(changes->second.zeroed_ranges);
       ranges.add_set(changes->second.written_ranges);
     }
+    ranges.add_set(entry.second.back().later_ranges);
+    if (const uint64_t size_bytes = get_reserved_size(images_.at(entry.first)); size_bytes > 0) {
+      const Result<uint64_t> count = co_await count_unshared_bytes(entry.first, ranges);
+      if (!count) co_return forward_error(count);
+      const uint64_t own_bytes = std::min(size_bytes, *count);
+      unshared_bytes += own_bytes;
+      shared_bytes += size_bytes - own_bytes;
+    }
     status = co_await copy_snapshots(entry.first, std::move(ranges));
   }
-  if (status && shared_bytes > 0) status = co_await extend_reservation(shared_bytes);
+  if (status && shared_bytes > 0)
+    status = co_await extend_reservation(shared_bytes, unshared_bytes);
   co_return status;
 }
 
-Task<Status> SnapshotFollower::extend_reservation(uint64_t shared_bytes) {
+Task<Result<uint64_t>> SnapshotFollower::count_unshared_bytes(VolumeId volume_id,
+                                                              const RangeSet& ranges) {
+  const MoveImage& volume = images_.at(volume_id);
+  std::vector<VolumeId> destination_ids{volume.volume_id()};
+  // The deletion of a temporary snapshot frees its blocks, unless a snapshot can share them.
+  const auto base = images_.find(volume.base_item_id());
+  const auto may_share_blocks = [&volume](const MoveImage& image) {
+    return &image != &volume && (image.base_item_id() == volume.base_item_id() ||
+                                 image.base_item_id() == kScratchItemId);
+  };
+  if (base != images_.end() && base->second.item().kind() == MoveItem::TEMPORARY_SNAPSHOT &&
+      base->second.base_item_id() == 0 &&
+      std::ranges::none_of(std::views::values(images_), may_share_blocks)) {
+    destination_ids.push_back(base->second.volume_id());
+  }
+  uint64_t unshared_bytes = 0;
+  for (const VolumeId id : destination_ids) {
+    const Result<ChangeSet> allocation =
+        co_await context_.copier.split_by_destination_allocation(id, ranges);
+    if (!allocation) co_return forward_error(allocation);
+    unshared_bytes += allocation->written_ranges.get_total_length();
+  }
+  co_return unshared_bytes;
+}
+
+Task<Status> SnapshotFollower::extend_reservation(uint64_t shared_bytes, uint64_t unshared_bytes) {
   const auto listing = co_await context_.destination.send_query(make_list_moves_query());
   if (!listing) co_return forward_error(listing);
   uint64_t required_bytes = shared_bytes;
@@ -93,7 +127,7 @@ Task<Status> SnapshotFollower::extend_reservation(uint64_t shared_bytes) {
   for (const MoveImage& image : std::views::values(images_))
     max_required_bytes += get_reserved_size(image);
   proto::MoveCommand command;
-  command.set_reserve_space(std::min(required_bytes, max_required_bytes));
+  command.set_reserve_space(std::min(required_bytes, max_required_bytes - unshared_bytes));
   co_return co_await context_.destination.execute_command(command);
 }
 
@@ -145,7 +179,7 @@ Task<Status> SnapshotFollower::update_existing_images() {
 }
 
 // Takes a clone of the volume's image back to each snapshot in turn, newest first.
-Task<Status> SnapshotFollower::copy_snapshots(VolumeId volume_id, RangeSet uncopied_ranges) {
+Task<Status> SnapshotFollower::copy_snapshots(VolumeId volume_id, RangeSet ranges) {
   NewSnapshots& snapshots = new_snapshots_.at(volume_id);
   MoveImage scratch_image;
   scratch_image.set_base_item_id(volume_id);
@@ -156,8 +190,6 @@ Task<Status> SnapshotFollower::copy_snapshots(VolumeId volume_id, RangeSet uncop
   item.set_size_bytes(images_.at(volume_id).item().size_bytes());
   Status status = co_await put_image(context_, scratch_image);
 
-  RangeSet ranges = std::move(uncopied_ranges);
-  ranges.add_set(snapshots.back().later_ranges);
   while (status && !snapshots.empty()) {
     status = co_await copy_snapshot(snapshots.back().item, ranges, scratch_image);
     if (!status) break;

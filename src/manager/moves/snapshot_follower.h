@@ -33,9 +33,14 @@ class SnapshotFollower {
   void record_deletion(const std::string& name);
   static void remove_snapshot(NewSnapshots& snapshots, NewSnapshots::iterator snapshot);
   Task<Status> update_existing_images();
+  // Counts the allocated bytes that the volume can overwrite after its new snapshots have got their
+  // own copy of ranges.
+  Task<Result<uint64_t>> count_unshared_bytes(VolumeId volume_id, const RangeSet& ranges);
   // A reserved volume needs space to overwrite the shared_bytes that its new snapshots now share.
-  Task<Status> extend_reservation(uint64_t shared_bytes);
-  Task<Status> copy_snapshots(VolumeId volume_id, RangeSet uncopied_ranges);
+  // It needs none for the unshared_bytes that its image has already allocated.
+  Task<Status> extend_reservation(uint64_t shared_bytes, uint64_t unshared_bytes);
+  // In ranges, the volume's image may differ from its newest snapshot.
+  Task<Status> copy_snapshots(VolumeId volume_id, RangeSet ranges);
   Task<Status> copy_snapshot(const proto::MoveItem& item, const RangeSet& ranges,
                              const proto::MoveImage& scratch_image);
 

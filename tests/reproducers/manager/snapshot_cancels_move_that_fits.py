@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """Only a lack of space cancels a move for that reason.
 
 A reserved volume of 96 MiB with 24 MiB of data moves between two pools of 128 MiB. It gets a
