@@ -1,6 +1,6 @@
 # Three fixes that were undone
 
-A model that had not written them found that each caused a new bug. Their original bugs are open.
+A model that had not written them found that each caused a new bug. The entries of the original bugs describe their present state.
 
 | Fix | New bug | What it needs | Test of the new bug |
 |---|---|---|---|
