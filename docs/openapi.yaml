@@ -656,7 +656,7 @@ components:
       description: >
         A request that is not a GET has one outcome. For at least a day after a response with a status
         below 500, the same request with the same key gets that response again and has no effect.
-        Never reuse a key for a new request.
+        Never reuse a key for a new request. The runbook lists what a restore of etcd can lose.
       schema: {type: string, maxLength: 128}
   responses:
     Error:

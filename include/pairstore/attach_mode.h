@@ -11,6 +11,7 @@ enum class AttachMode : uint8_t {
   // Takes no claim. Writes fail with kReadOnly.
   kReadOnly,
   // Takes the claim even if it is held. No write of the earlier holder is applied afterwards.
+  // Fails on a volume with a persistent reservation.
   kForced,
 };
 
