@@ -121,8 +121,9 @@ class Services {
 
   void accept_host(Service service, bool is_link, std::unique_ptr<Connection> connection) {
     const Principal principal = connection->get_principal();
-    const Result<ConnectionSlot> slot =
-        connection_limiter_.acquire_slot(principal, router_.find_hosts());
+    const Result<ConnectionSlot> slot = connection_limiter_.acquire_slot(
+        principal, router_.find_hosts(),
+        coordinator_.get_access().count_host_mappings(principal.host_name));
     if (!slot) {
       record_audit_event({.pool_name = partner_endpoint_.pool_name,
                           .user_name = principal.host_name,

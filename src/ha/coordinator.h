@@ -60,6 +60,7 @@ class Coordinator {
     return is_serving() ? ownership_->get_store().get_loss_report() : nullptr;
   }
   [[nodiscard]] const VolumeCatalog& get_catalog() const { return replica_.state.get_catalog(); }
+  [[nodiscard]] const AccessControl& get_access() const { return replica_.state.get_access(); }
 
  private:
   struct OperatorTakeover {

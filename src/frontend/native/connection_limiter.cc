@@ -1,5 +1,6 @@
 #include "frontend/native/connection_limiter.h"
 
+#include "protocol/connection_rules.h"
 #include "protocol/host_rules.h"
 
 namespace pairstore {
@@ -11,7 +12,8 @@ constexpr uint64_t kInvalidCredentialDivisor = 4;
 }  // namespace
 
 Result<ConnectionSlot> ConnectionLimiter::acquire_slot(const Principal& principal,
-                                                       const HostTable* hosts) {
+                                                       const HostTable* hosts,
+                                                       size_t mapping_count) {
   if (hosts != nullptr) {
     valid_credential_ids_.emplace();
     for (const auto& [name, host] : hosts->get_records()) {
@@ -22,11 +24,12 @@ Result<ConnectionSlot> ConnectionLimiter::acquire_slot(const Principal& principa
   const bool is_registered = !principal.is_administrator();
   const auto entry = counts_.find(credential_id);
   const uint64_t count = entry == counts_.end() ? 0 : entry->second;
-  if (is_registered && count >= settings_.max_count_per_host) {
+  const uint64_t host_limit = get_host_connection_limit(settings_, mapping_count);
+  if (is_registered && count >= host_limit) {
     return make_error(ErrorCode::kUnavailable,
                       "host '{}' has its limit of {} connections; close some or raise "
                       "connections.max_count_per_host",
-                      principal.host_name, settings_.max_count_per_host);
+                      principal.host_name, host_limit);
   }
   if (is_registered && !is_valid(credential_id)) {
     if (count_host_connections(/*has_valid_credential=*/false) >

@@ -24,7 +24,9 @@ class ConnectionLimiter {
   explicit ConnectionLimiter(const Settings::Connections& settings) : settings_(settings) {}
 
   // Fails with kUnavailable at a limit. hosts is null if the pool's hosts are not known now.
-  Result<ConnectionSlot> acquire_slot(const Principal& principal, const HostTable* hosts);
+  // mapping_count is that of the principal's host.
+  Result<ConnectionSlot> acquire_slot(const Principal& principal, const HostTable* hosts,
+                                      size_t mapping_count = 0);
 
  private:
   [[nodiscard]] bool is_valid(CredentialId credential_id) const;

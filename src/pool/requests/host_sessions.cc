@@ -1,6 +1,7 @@
 #include "pool/requests/host_sessions.h"
 
 #include "base/test_hooks.h"
+#include "protocol/connection_rules.h"
 #include "protocol/frame.h"
 #include "protocol/host_rules.h"
 #include "protocol/writer_name.h"
@@ -114,8 +115,10 @@ Status HostSessions::evict_session_if_full(CredentialId credential_id) {
   const Settings& settings = pool_.get_settings();
   const bool is_administrator = credential_id == kAdministratorCredentialId;
   const AccessControl& access = state_.get_access();
-  if (is_administrator ||
-      sessions_.list_sessions(credential_id).size() < settings.connections.max_count_per_host) {
+  const size_t mapping_count =
+      access.count_host_mappings(std::string(access.get_host_name(credential_id)));
+  if (is_administrator || sessions_.list_sessions(credential_id).size() <
+                              get_host_connection_limit(settings.connections, mapping_count)) {
     if (sessions_.get_session_count() < settings.session.max_count) return {};
     if (const auto client_id = find_fenced_stock_session(sessions_)) {
       expire_session(*client_id);

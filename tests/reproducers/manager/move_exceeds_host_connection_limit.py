@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """Gateways follow a move, and a host sees a short pause at most.
 
 A host has 140 attached volumes in each of two pools, well within the default limit of 256

@@ -16,6 +16,18 @@ HostTable make_hosts(std::initializer_list<CredentialId> credential_ids) {
   return hosts;
 }
 
+TEST(ConnectionLimiterTest, HostGetsTwoSlotsForEachOfItsMappings) {
+  Settings::Connections settings;
+  settings.max_count_per_host = 8;
+  ConnectionLimiter limiter(settings);
+  const HostTable hosts = make_hosts({1});
+  std::vector<ConnectionSlot> slots;
+  while (auto slot = limiter.acquire_slot({"host1", 1}, &hosts, /*mapping_count=*/10)) {
+    slots.push_back(*slot);
+  }
+  EXPECT_EQ(slots.size(), 20);
+}
+
 TEST(ConnectionLimiterTest, RevokedCredentialHoldsNoSlotOfOtherHosts) {
   Settings::Connections settings;
   settings.max_count = settings.max_count_per_host = 8;
