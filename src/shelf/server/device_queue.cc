@@ -27,10 +27,16 @@ void DeviceQueue::start_transfer(const ShelfRequest& request, size_t position, s
     return;
   }
   const bool is_split = length < get_request_length(request, data);
-  auto finish = [this, is_split, transfer = window_.start_transfer(length, clock_.get_time()),
+  DiskTransfers& transfers = transfers_[request.disk_index];
+  transfers.in_flight_bytes += length;
+  auto finish = [this, is_split, &transfers, generation = transfers.generation,
+                 transfer = window_.start_transfer(length, clock_.get_time()),
                  on_complete = std::move(on_complete)](const Result<ByteSpan>& result) {
-    window_.finish_transfer(transfer, clock_.get_time(),
-                            /*is_limiting=*/is_split || !flows_.empty());
+    if (generation == transfers.generation) {
+      transfers.in_flight_bytes -= transfer.length;
+      window_.finish_transfer(transfer, clock_.get_time(),
+                              /*is_limiting=*/is_split || !flows_.empty());
+    }
     on_complete(result);
     start_queued_transfers();
   };
@@ -70,6 +76,13 @@ void DeviceQueue::drop_requests(uint64_t connection_id) {
     });
   }
   std::erase_if(flows_, [](const auto& entry) { return entry.second.operations.empty(); });
+}
+
+void DeviceQueue::abandon_transfers(size_t disk_index) {
+  DiskTransfers& transfers = transfers_[disk_index];
+  ++transfers.generation;
+  window_.release_bytes(std::exchange(transfers.in_flight_bytes, 0));
+  start_queued_transfers();
 }
 
 size_t DeviceQueue::get_cost_per_byte(const FlowKey& key) const {

@@ -32,6 +32,8 @@ class DeviceQueue {
   // For kRead, kWrite and kWriteDurable. Copies nothing if the window has room.
   void add_request(const ReceivedShelfRequest& request, ByteSpan payload);
   void drop_requests(uint64_t connection_id);
+  // The disk's running transfers no longer count against the window, so the other disks proceed.
+  void abandon_transfers(size_t disk_index);
 
  private:
   // A request that is executed as one or more transfers.
@@ -48,6 +50,11 @@ class DeviceQueue {
     uint64_t served_cost = 0;
   };
 
+  struct DiskTransfers {
+    uint64_t in_flight_bytes = 0;
+    uint64_t generation = 0;  // The transfers of earlier generations are abandoned.
+  };
+
   using FlowKey = std::tuple<uint16_t /*disk_index*/, bool /*is_read*/, bool /*is_small_read*/>;
 
   template <typename OnComplete>
@@ -62,6 +69,7 @@ class DeviceQueue {
   Clock& clock_;
   Handler& handler_;
   DeviceWindow window_;
+  std::map<size_t /*disk_index*/, DiskTransfers> transfers_;
   std::map<FlowKey, Flow> flows_;  // None is empty.
   uint64_t virtual_time_ = 0;      // The served_cost of the last flow when it was chosen.
 };

@@ -41,7 +41,6 @@ class DeviceWindow {
 
   // The window grows only if is_limiting, which means that it delays or splits requests.
   void finish_transfer(const Transfer& transfer, TimePoint now, bool is_limiting) {
-    in_flight_bytes_ -= transfer.length;
     const Duration latency = now - transfer.start_time;
     if (transfer.preceding_bytes == 0) base_latency_ = latency;
     const Duration delay = latency - base_latency_;
@@ -54,6 +53,12 @@ class DeviceWindow {
     } else if (delay < kMaxQueueingDelay / 2 && is_limiting && !is_draining_) {
       size_ = std::min(size_ + transfer.length, kMaxSize);
     }
+    release_bytes(transfer.length);
+  }
+
+  // For transfers whose latency is not measured.
+  void release_bytes(uint64_t byte_count) {
+    in_flight_bytes_ -= byte_count;
     if (in_flight_bytes_ == 0) is_draining_ = false;
   }
 

@@ -9,6 +9,8 @@ namespace pairstore {
 namespace {
 
 constexpr size_t kMaxReservationSize = 1024;
+// Loading a label first syncs whatever the previous process has written.
+constexpr int kStallTimeoutsPerLabelLoad = 4;
 
 ShelfDiskConfig make_disk_config(const PoolLocator& pool, size_t shelf_index, uint32_t disk_index) {
   const ShelfConfig& shelf = pool.get_pair().shelves[shelf_index];
@@ -85,6 +87,7 @@ std::unique_ptr<ShelfDisk> DiskSet::make_disk(ShelfDiskConfig config,
 }
 
 Task<Status> DiskSet::recover_state() {
+  end_isolations();
   if (!get_mailbox_disk().is_label_loaded()) {
     record_.reset();
     is_accepted_ = false;
@@ -103,15 +106,26 @@ Task<Status> DiskSet::recover_state() {
   co_return record_status_;
 }
 
+void DiskSet::end_isolations() {
+  for (const auto& disk : disks_) {
+    if (disk->try_end_isolation()) session_token_.reset();
+  }
+}
+
+Task<> DiskSet::load_label(ShelfDisk& disk) {
+  co_await disk.load_label();
+  // The reservation has checked only the labels that were loaded then.
+  if (is_accepted_) disk.set_membership_status(check_membership(disk));
+}
+
 Task<> DiskSet::load_labels() {
   std::vector<std::pair<ShelfDisk*, Task<>>> loads;
   for (const auto& disk : disks_) {
-    if (!disk->is_label_loaded()) loads.emplace_back(disk.get(), disk->load_label());
+    if (disk->is_label_loaded() || disk->is_isolated()) continue;
+    loads.emplace_back(disk.get(), load_label(*disk));
   }
-  for (const auto& [disk, load] : loads) {
-    co_await load;
-    // The reservation has checked only the labels that were loaded then.
-    if (is_accepted_) disk->set_membership_status(check_membership(*disk));
+  for (auto& [disk, load] : loads) {
+    co_await disk->await_or_isolate(std::move(load), kStallTimeoutsPerLabelLoad);
   }
   // In a tie the mailbox disk wins, because no reserve succeeds without it.
   for (const auto& disk : disks_) {
@@ -126,9 +140,11 @@ Task<> DiskSet::load_labels() {
 // New disks include the parity reserve, for which a shelf that was sized for 0.1.0 has no room.
 Task<> DiskSet::shrink_unallocated_disks() {
   const auto data_disks = std::span(disks_).subspan(kFirstDataDiskIndex);
-  for (const auto& disk : data_disks) disk->shrink_if_unallocated(identity_.data_disk_size_bytes());
   for (const auto& disk : data_disks) {
-    if (disk->is_empty_without_space()) co_await disk->load_label();
+    if (!disk->is_isolated()) disk->shrink_if_unallocated(identity_.data_disk_size_bytes());
+  }
+  for (const auto& disk : data_disks) {
+    if (disk->is_empty_without_space() && !disk->is_isolated()) co_await disk->load_label();
   }
 }
 
@@ -175,6 +191,14 @@ void DiskSet::check_memberships() {
 Task<> DiskSet::write_reservation(ShelfDisk& disk) {
   return disk.write_label(
       [this](proto::DiskLabel& label) { *label.mutable_reservation() = reservation_; });
+}
+
+Task<> DiskSet::fence_disk(ShelfDisk& disk) {
+  // Cleared before the old token's I/O has finished: nobody may be waiting for its replies, so its
+  // failures are reported under the new token.
+  disk.clear_write_failure();
+  co_await write_reservation(disk);
+  co_await disk.wait_until_idle();
 }
 
 Task<Status> DiskSet::load_record() {
@@ -224,15 +248,12 @@ Task<Result<proto::ShelfState>> DiskSet::reserve_disks(proto::Reservation reserv
   ShelfDisk& log_disk = *disks_[kLogDiskIndex];
   if (log_disk.get_status()) log_disk.allocate_space();
 
-  std::vector<Task<>> label_writes;
+  // An isolated disk can still have an earlier token's writes in flight, so this token excludes it.
+  std::vector<std::pair<ShelfDisk*, Task<>>> fences;
   for (const auto& disk : disks_) {
-    // Cleared before the old token's I/O has finished: nobody may be waiting for its replies, so
-    // its failures are reported under the new token.
-    disk->clear_write_failure();
-    label_writes.push_back(write_reservation(*disk));
+    if (!disk->is_isolated()) fences.emplace_back(disk.get(), fence_disk(*disk));
   }
-  for (const Task<>& label_write : label_writes) co_await label_write;
-  for (const auto& disk : disks_) co_await disk->wait_until_idle();
+  for (auto& [disk, fence] : fences) co_await disk->await_or_isolate(std::move(fence));
   if (log_disk.get_status()) co_await log_tracker_.invalidate_if_rolled_back();
   if (status = get_mailbox_status(); !status) co_return forward_error(status);
 
@@ -299,7 +320,14 @@ Task<Result<proto::ShelfState>> DiskSet::install_disk(uint32_t disk_index,
   }
   config.size_bytes = std::max(config.size_bytes, min_size_bytes);
   if (disk_index < disks_.size()) {
-    co_await disks_[disk_index]->wait_until_idle();
+    ShelfDisk& previous = *disks_[disk_index];
+    if (!previous.is_isolated()) co_await previous.await_or_isolate(previous.wait_until_idle());
+    if (previous.is_isolated()) {
+      co_return make_error(
+          ErrorCode::kFailedPrecondition,
+          "{} is stalled with I/O in flight; restart shelf {} before you replace it", config.path,
+          config.shelf_name);
+    }
     disks_[disk_index].reset();  // Releases the lock on the file.
   } else {
     disks_.emplace_back();
@@ -359,15 +387,20 @@ void DiskSet::start_verification() {
   for (const auto& disk : disks_) disk->start_verification();
 }
 
+Task<> DiskSet::retry_disk(ShelfDisk& disk) {
+  co_await load_label(disk);
+  if (disk.get_label().reservation().epoch() <= reservation_.epoch()) {
+    co_await write_reservation(disk);
+  }
+}
+
 Task<> DiskSet::retry_failed_disks() {
+  end_isolations();
   for (const size_t index : failed_disk_indexes_) {
     if (!session_token_) break;
     ShelfDisk& disk = *disks_[index];
-    co_await disk.load_label();
-    disk.set_membership_status(check_membership(disk));
-    if (disk.get_label().reservation().epoch() <= reservation_.epoch()) {
-      co_await write_reservation(disk);
-    }
+    if (disk.is_isolated()) continue;
+    co_await disk.await_or_isolate(retry_disk(disk));
     if (!disk.get_status()) continue;
     record_probe("shelf.failed_disk_recovered");
     session_token_.reset();
@@ -396,9 +429,18 @@ Status DiskSet::record_heartbeat() {
 
 Status DiskSet::check_progress() const {
   for (const auto& disk : disks_) {
+    if (disk->is_isolated()) continue;
     if (auto status = disk->check_progress(); !status) return status;
   }
   return {};
+}
+
+std::vector<size_t> DiskSet::list_isolated_disks() const {
+  std::vector<size_t> disk_indexes;
+  for (size_t index = 0; index < disks_.size(); ++index) {
+    if (disks_[index]->is_isolated()) disk_indexes.push_back(index);
+  }
+  return disk_indexes;
 }
 
 Result<ShelfDisk*> DiskSet::find_disk(size_t disk_index) {

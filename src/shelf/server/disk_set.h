@@ -49,8 +49,10 @@ class DiskSet {
   Status record_heartbeat();
   // Call for each write to the log disk.
   void record_log_write() { log_tracker_.record_write(); }
-  // An error if any disk is stalled.
+  // An error if any disk is stalled, and not yet isolated.
   [[nodiscard]] Status check_progress() const;
+  // See ShelfDisk::await_or_isolate().
+  [[nodiscard]] std::vector<size_t> list_isolated_disks() const;
   // Returns the log disk or a data disk, if it is working.
   Result<ShelfDisk*> find_disk(size_t disk_index);
 
@@ -68,6 +70,12 @@ class DiskSet {
                                        Result<std::unique_ptr<DiskFile>> file);
   void check_memberships();
   Task<> write_reservation(ShelfDisk& disk);
+  // Writes the reservation, and waits for the I/O of earlier tokens.
+  Task<> fence_disk(ShelfDisk& disk);
+  Task<> retry_disk(ShelfDisk& disk);
+  // Revokes the token if a disk returns, so that it is fenced before the owner uses it.
+  void end_isolations();
+  Task<> load_label(ShelfDisk& disk);
   Task<> load_labels();
   Task<> shrink_unallocated_disks();
   Task<Status> load_record();

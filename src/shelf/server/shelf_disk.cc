@@ -10,6 +10,7 @@ namespace {
 
 // A disk is empty if this many leading bytes are zero. It covers the whole mailbox disk.
 constexpr uint64_t kEmptyCheckSize = 256 * kKiB;
+constexpr int kStallChecksPerTimeout = 8;
 
 }  // namespace
 
@@ -264,6 +265,40 @@ Task<> ShelfDisk::wait_until_idle() {
   while (label_update_count_ > 0) co_await label_condition_.wait();
 }
 
+Task<> ShelfDisk::await_or_isolate(Task<> operation, int timeout_count) {
+  PAIRSTORE_CHECK(!is_isolated());
+  if (config_.disk_index < kFirstDataDiskIndex || !operation.is_running()) {
+    co_await operation;
+    co_return;
+  }
+  awaited_operation_ = finish_operation(std::move(operation));
+  while (awaited_operation_.is_running()) {
+    if (file_->get_stall_time() >= timeout_count * config_.stall_timeout) {
+      record_probe("shelf.disk_isolated");
+      isolation_status_ =
+          make_error(ErrorCode::kUnavailable,
+                     "{} is stalled, and is left out until its I/O has finished", config_.path);
+      Logger(config_.shelf_name).log_error("{}", isolation_status_.error().message);
+      co_return;
+    }
+    co_await label_condition_.wait(config_.stall_timeout / kStallChecksPerTimeout);
+  }
+}
+
+Task<> ShelfDisk::finish_operation(Task<> operation) {
+  co_await operation;
+  label_condition_.notify_all();
+  if (!is_isolated()) co_return;
+  co_await wait_until_idle();
+  on_file_change_();
+}
+
+bool ShelfDisk::try_end_isolation() {
+  if (!is_isolated() || awaited_operation_.is_running()) return false;
+  isolation_status_ = {};
+  return true;
+}
+
 Status ShelfDisk::get_status() const {
   if (!status_) return status_;
   return membership_status_ ? check_progress() : membership_status_;
@@ -274,6 +309,7 @@ uint64_t ShelfDisk::get_size() const {
 }
 
 Status ShelfDisk::check_progress() const {
+  if (is_isolated()) return isolation_status_;
   const std::optional<Duration> stall_time = file_ ? file_->get_stall_time() : std::nullopt;
   if (!stall_time) return {};
   record_probe("shelf.disk_stalled");

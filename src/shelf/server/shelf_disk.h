@@ -66,6 +66,15 @@ class ShelfDisk {
   void clear_write_failure();
   Task<> wait_until_idle();
 
+  // Waits for operation, which does I/O only on this disk. A data disk that stalls for
+  // timeout_count times stall_timeout is isolated instead: it counts as stalled until
+  // try_end_isolation(), and operation continues in the background. on_file_change is called once
+  // all its I/O has finished. Requires !is_isolated().
+  Task<> await_or_isolate(Task<> operation, int timeout_count = 1);
+  // Returns true if the disk was isolated, and its I/O has finished.
+  bool try_end_isolation();
+  [[nodiscard]] bool is_isolated() const { return !isolation_status_; }
+
   // An error if the disk is failed or stalled.
   [[nodiscard]] Status get_status() const;
   [[nodiscard]] Status check_progress() const;
@@ -91,6 +100,7 @@ class ShelfDisk {
   Task<Status> store_label(proto::DiskLabel label);
   Task<> run_sync(Callback<Result<uint64_t>> on_complete);
   Task<> run_verification();
+  Task<> finish_operation(Task<> operation);
   void set_status(Status status);
 
   Runtime& runtime_;
@@ -101,12 +111,14 @@ class ShelfDisk {
   proto::DiskLabel label_;
   Status status_;
   Status membership_status_;
+  Status isolation_status_;
   bool is_space_allocated_ = false;
   bool is_empty_without_space_ = false;  // As of the last attempt to load the label.
   bool is_updating_label_ = false;
   size_t label_update_count_ = 0;  // Running and waiting.
   Condition label_condition_;
   TaskSet background_tasks_;
+  Task<> awaited_operation_;  // Of await_or_isolate().
 };
 
 }  // namespace pairstore

@@ -264,6 +264,9 @@ class PoolShelfServer final : public ShelfServer,
     }
     if (reader_name_ && reader_name_ != reservation->holder()) co_return make_read_only_error();
     auto state = co_await disks_.reserve_disks(*reservation);
+    for (const size_t disk_index : disks_.list_isolated_disks()) {
+      device_queue_.abandon_transfers(disk_index);
+    }
     if (state) {
       report_granted_reservation(reservation->epoch());
       logger_.log_info("reserved by {} under epoch {}", reservation->holder(),

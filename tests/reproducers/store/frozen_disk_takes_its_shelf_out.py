@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A 4+2 pool survives the loss of any two data disks, and one frozen disk is bypassed without
 reducing parity.
 

@@ -134,6 +134,35 @@ TEST_F(ShelfDiskFailureTest, ReadOfAStalledDiskIsNoIoError) {
   EXPECT_EQ(execute_request(kRead).status, kUnavailable);
 }
 
+TEST_F(ShelfDiskFailureTest, ReservationExcludesAStalledDataDiskUntilItsIoHasFinished) {
+  cluster_.settings.detection.shelf_timeout = std::chrono::milliseconds(500);
+  restart_server();
+  reserve_epoch(1);
+  send_request(kWrite, block_);
+  auto complete_write = intercept_operation("data0");
+  ASSERT_TRUE(run_until([&] { return close_error_.has_value(); }));
+  // On a busy machine, the other disks can stall for a moment too.
+  const auto try_reserve = [this] {
+    connect_to_server(Service::kShelf);
+    const uint64_t request_id = send_reserve(2);
+    EXPECT_TRUE(run_until([&] { return replies_.contains(request_id) || close_error_; }));
+    if (!replies_.contains(request_id) || replies_.at(request_id).status != kOk) return false;
+    adopt_session(request_id);
+    return true;
+  };
+  const auto reserve_until_success = [&] {
+    for (int count = 0; !try_reserve(); ++count) PAIRSTORE_CHECK(count < 20);
+    return wait_for_state(header_.request_id);
+  };
+  EXPECT_THAT(reserve_until_success().disks(kFirstDataDiskIndex).failure(), HasSubstr("stalled"));
+  complete_write({});
+  int count = 0;
+  while (!reserve_until_success().disks(kFirstDataDiskIndex).failure().empty()) {
+    ASSERT_LT(++count, 1000);
+    run_for(std::chrono::milliseconds(10));
+  }
+}
+
 TEST_F(ShelfDiskFailureTest, ReadsDoNotHideAStalledSync) {
   cluster_.settings.detection.shelf_timeout = std::chrono::milliseconds(200);
   restart_server();
