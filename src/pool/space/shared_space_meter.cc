@@ -1,5 +1,7 @@
 #include "pool/space/shared_space_meter.h"
 
+#include <algorithm>
+
 #include "base/test_hooks.h"
 
 namespace pairstore {
@@ -23,6 +25,7 @@ SharedSpaceMeter::SharedSpaceMeter(Clock& clock, Store& store, Callback<> on_mea
       task_(run_passes()) {}
 
 void SharedSpaceMeter::set_volumes(absl::btree_set<VolumeId> volume_ids) {
+  has_new_volume_ |= !std::ranges::includes(volume_ids_, volume_ids);
   volume_ids_ = std::move(volume_ids);
   absl::erase_if(shared_bytes_,
                  [this](const auto& entry) { return !volume_ids_.contains(entry.first); });
@@ -41,7 +44,7 @@ std::optional<uint64_t> SharedSpaceMeter::find_shared_bytes(VolumeId volume_id) 
 bool SharedSpaceMeter::request_urgent_measurement() {
   if (!has_work() && !is_measuring_) return false;
   const TimePoint now = clock_.get_time();
-  if (!urgent_request_time_ && now >= next_urgent_time_) {
+  if (!urgent_request_time_ && (has_new_volume_ || now >= next_urgent_time_)) {
     urgent_request_time_ = now;
     condition_.notify_all();
   }
@@ -58,6 +61,7 @@ Task<> SharedSpaceMeter::run_passes() {
     const TimePoint start_time = clock_.get_time();
     const bool is_urgent = urgent_request_time_.has_value();
     is_stale_ = false;
+    has_new_volume_ = false;
     is_measuring_ = true;
     const std::vector<VolumeId> volume_ids(volume_ids_.begin(), volume_ids_.end());
     for (const VolumeId volume_id : volume_ids) co_await measure_volume(volume_id);

@@ -25,7 +25,9 @@ class SharedSpaceMeter {
   bool request_urgent_measurement();
 
  private:
-  [[nodiscard]] bool has_work() const { return is_stale_ && !volume_ids_.empty(); }
+  [[nodiscard]] bool has_work() const {
+    return (is_stale_ || has_new_volume_) && !volume_ids_.empty();
+  }
   Task<> run_passes();
   Task<> measure_volume(VolumeId volume_id);
 
@@ -35,7 +37,8 @@ class SharedSpaceMeter {
   absl::btree_set<VolumeId> volume_ids_;
   absl::flat_hash_map<VolumeId, uint64_t> shared_bytes_;
   std::optional<VolumeId> current_volume_id_;  // Reset if its measurement becomes invalid.
-  bool is_stale_ = true;  // A checkpoint has followed the start of the last pass.
+  bool is_stale_ = true;         // A checkpoint has followed the start of the last pass.
+  bool has_new_volume_ = false;  // Since the start of the last pass.
   bool is_measuring_ = false;
   std::optional<TimePoint> urgent_request_time_;  // Until a pass that began after it has ended.
   TimePoint next_urgent_time_ = TimePoint::min();

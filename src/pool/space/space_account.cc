@@ -1,6 +1,7 @@
 #include "pool/space/space_account.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/test_hooks.h"
 #include "config/units.h"
@@ -15,6 +16,8 @@ constexpr uint64_t kMinCheckpointBytes = 512 * kKiB;
 
 // Deleting a snapshot of a large volume can scan its map for minutes and free nothing.
 constexpr Duration kMaxReclaimWait = std::chrono::seconds(5);
+// A refused reservation can be repeated once the measurement of a large volume has finished.
+constexpr Duration kCandidateMeasurementDuration = std::chrono::hours(1);
 
 // An ownership entry has 24 bytes and covers 64 blocks. Pages can be less than half full.
 constexpr uint64_t kHoleEntrySize = 64;
@@ -181,6 +184,11 @@ Result<AdmissionResult> SpaceAccount::try_admit_command(FlowId flow_id,
   const uint64_t free_bytes = get_free_bytes();
   if (*added_bytes + growth_bytes <= free_bytes) return admit_flow(flow_id);
   const uint64_t blocked_offset = block_flow(flow_id);
+  if (command.has_set_volume_limits()) {
+    const Volume& volume = *state_.get_catalog().find_by_name(command.set_volume_limits().name());
+    reservation_candidates_[volume.id()] = clock_.get_time() + kCandidateMeasurementDuration;
+    select_measured_volumes();
+  }
   if (*added_bytes <= capacity_bytes_ && try_wait_for_recount())
     return AdmissionResult::kFlowMustWait;
   const bool may_fit =
@@ -442,14 +450,20 @@ void SpaceAccount::update_reserved_volumes() {
 }
 
 void SpaceAccount::select_measured_volumes() {
+  std::erase_if(reservation_candidates_, [this](const auto& entry) {
+    return entry.second <= clock_.get_time() ||
+           state_.get_catalog().find_by_id(entry.first) == nullptr;
+  });
   absl::btree_set<VolumeId> volume_ids;
-  for (const VolumeId volume_id : reserved_volume_ids_) {
+  const auto select_if_shared = [&](VolumeId volume_id) {
     if (store_.get_volume_private_bytes(volume_id, std::nullopt) <
             store_.get_volume_used_bytes(volume_id) &&
         !is_copied_in_journal(volume_id)) {
       volume_ids.insert(volume_id);
     }
-  }
+  };
+  std::ranges::for_each(reserved_volume_ids_, select_if_shared);
+  std::ranges::for_each(std::views::keys(reservation_candidates_), select_if_shared);
   shared_space_.set_volumes(std::move(volume_ids));
 }
 

@@ -116,7 +116,7 @@ class SpaceAccount {
   Checkpointer& checkpointer_;
   Callback<> on_lookup_;
   SharingResolver resolver_;
-  SharedSpaceMeter shared_space_;  // For the reserved volumes.
+  SharedSpaceMeter shared_space_;  // For the reserved volumes and the candidates.
   std::unique_ptr<Timer> recount_timer_;
   uint64_t excess_map_bytes_ = 0;
   uint64_t deferred_hole_bytes_ = 0;  // See StoreUsage::deferred_hole_entry_count.
@@ -129,6 +129,8 @@ class SpaceAccount {
   std::optional<uint64_t> metadata_version_;
 
   absl::flat_hash_set<VolumeId> reserved_volume_ids_;
+  // Volumes whose reservation has lacked space, and until when their sharing is measured.
+  std::map<VolumeId, TimePoint> reservation_candidates_;
   uint64_t volume_promise_bytes_ = 0;
   // The unused bytes, by move ID. Unlike Import.reserved_bytes, no measured overwrite lowers them.
   std::map<uint64_t, uint64_t> import_promises_;

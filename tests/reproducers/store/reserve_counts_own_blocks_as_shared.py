@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """`volume reserve` needs the volume's size, less the blocks that only it holds (docs/space.md).
 
 A 64M pool holds a fully written 24M volume and its clone, which has overwritten every block. They
