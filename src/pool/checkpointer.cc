@@ -148,6 +148,7 @@ CheckpointBatch Checkpointer::make_batch(bool merges_generations) {
 
 Task<Result<std::string>> Checkpointer::write_batch(CheckpointBatch& batch) {
   const Bytes assembled_blocks = co_await assemble_partial_blocks(batch);
+  deallocate_zero_blocks(batch, assembled_blocks.size() / kBlockSize);
   if (is_mutation_enabled("journal-verification")) {
     for (BlockWrite& write : batch.writes) write.checksum.reset();
   }
@@ -205,6 +206,28 @@ Task<Bytes> Checkpointer::assemble_partial_blocks(CheckpointBatch& batch) {
   }
   co_await condition_.wait_until([this] { return pending_read_count_ == 0; });
   co_return blocks;
+}
+
+void Checkpointer::deallocate_zero_blocks(CheckpointBatch& batch, size_t assembled_count) const {
+  const IndexGeneration& index = dependencies_.state.get_generations().front().index;
+  const auto get_range_key = [](const BlockRange& range) {
+    return std::pair(range.volume_id, range.first_block);
+  };
+  std::vector<BlockRange> added_ranges;  // Sorted, like the assembled writes.
+  auto kept_end = batch.writes.end() - static_cast<ptrdiff_t>(assembled_count);
+  for (const BlockWrite& write : std::span(batch.writes).last(assembled_count)) {
+    if ((write.inherited_sectors | write.lost_sectors) != 0 ||
+        !index.has_only_zeroes(write.volume_id, write.block_index) ||
+        !is_all_zero({write.data, kBlockSize})) {
+      *kept_end++ = write;
+    } else if (!index.is_zeroed(write.get_key())) {
+      added_ranges.push_back({write.volume_id, write.block_index, 1});
+    }
+  }
+  batch.writes.erase(kept_end, batch.writes.end());
+  std::vector<BlockRange>& ranges = batch.zeroed_ranges;
+  const auto first_added = ranges.insert(ranges.end(), added_ranges.begin(), added_ranges.end());
+  std::ranges::inplace_merge(ranges, first_added, {}, get_range_key);
 }
 
 }  // namespace pairstore

@@ -54,6 +54,9 @@ class Checkpointer {
   Task<> clear_damaged_blocks(CheckpointBatch& batch);
   // Assembles the batch's blocks that have no data yet, and returns the memory that holds them.
   Task<Bytes> assemble_partial_blocks(CheckpointBatch& batch);
+  // Turns those of the batch's last assembled_count writes that zeroing has left all zero into
+  // zeroed ranges, so that they take no space.
+  void deallocate_zero_blocks(CheckpointBatch& batch, size_t assembled_count) const;
 
   Dependencies dependencies_;
   CheckpointPriority priority_;

@@ -57,6 +57,7 @@ void IndexGeneration::add_sectors(VolumeId volume_id, uint64_t first_sector, uin
 
 void IndexGeneration::add_zeroes(VolumeId volume_id, uint64_t first_sector, uint64_t sector_count) {
   const uint64_t end_sector = first_sector + sector_count;
+  has_zeroes_ = true;
   const uint64_t aligned_begin = align_up(first_sector, kSectorsPerBlock);
   const uint64_t aligned_end = align_down(end_sector, kSectorsPerBlock);
   if (aligned_begin >= aligned_end) {
@@ -79,10 +80,16 @@ void IndexGeneration::resolve_block(VolumeId volume_id, uint64_t block_index,
   if (is_zeroed(key)) std::ranges::replace(refs, kAbsentSector, kZeroSector);
 }
 
+bool IndexGeneration::has_only_zeroes(VolumeId volume_id, uint64_t block_index) const {
+  const auto entry = blocks_.find({volume_id, block_index});
+  return entry != blocks_.end() && std::ranges::max(entry->second) < kFirstRingSector;
+}
+
 void IndexGeneration::resolve_allocation(VolumeId volume_id, uint64_t first_block,
                                          std::span<Allocation> blocks) const {
   const uint64_t end_block = first_block + blocks.size();
   for (const uint64_t block : find_blocks(volume_id, first_block, end_block)) {
+    if (has_only_zeroes(volume_id, block)) continue;
     std::ranges::replace(blocks.subspan(block - first_block, 1), Allocation::kUnknown,
                          Allocation::kData);
   }

@@ -31,6 +31,8 @@ const std::byte* get_sector_data(const JournalRing& ring, SectorRef ref);
 // volume operations precede its zeroed ranges, and those precede its blocks.
 class IndexGeneration {
  public:
+  using BlockKey = std::pair<VolumeId, uint64_t>;
+
   // Requires !has_data().
   void add_volume_operation(VolumeOperation operation);
   // first_ref is the first sector's data, or kZeroSector.
@@ -46,13 +48,16 @@ class IndexGeneration {
   [[nodiscard]] bool has_operation_on_volume(VolumeId volume_id) const {
     return operand_ids_.contains(volume_id);
   }
-  [[nodiscard]] bool may_free_space() const {
-    return !volume_operations_.empty() || !zeroed_ranges_.empty();
-  }
+  [[nodiscard]] bool may_free_space() const { return !volume_operations_.empty() || has_zeroes_; }
+  // True if the generation zeroes part of the block, and writes no data to it.
+  [[nodiscard]] bool has_only_zeroes(VolumeId volume_id, uint64_t block_index) const;
+  // True if a zeroed range of whole blocks covers the block.
+  [[nodiscard]] bool is_zeroed(const BlockKey& key) const;
 
   // Fills the absent elements of refs that this generation has a value for.
   void resolve_block(VolumeId volume_id, uint64_t block_index, BlockRefs& refs) const;
-  // Fills the unknown elements of blocks, which start at first_block, in the same way.
+  // Fills the unknown elements of blocks, which start at first_block, in the same way. A block with
+  // has_only_zeroes() keeps its earlier allocation.
   void resolve_allocation(VolumeId volume_id, uint64_t first_block,
                           std::span<Allocation> blocks) const;
   // Returns the indexes of the written blocks in a range, in ascending order. The cost follows
@@ -68,19 +73,17 @@ class IndexGeneration {
   [[nodiscard]] CheckpointBatch make_batch(const JournalRing& ring) const;
 
  private:
-  using BlockKey = std::pair<VolumeId, uint64_t>;
-
   using GroupKey = std::pair<VolumeId, uint64_t /*block_index / kBlocksPerGroup*/>;
   static constexpr uint64_t kBlocksPerGroup = 64;
 
   void add_to_group(const BlockKey& key) const;
   void add_zeroed_blocks(VolumeId volume_id, uint64_t first_block, uint64_t end_block);
-  [[nodiscard]] bool is_zeroed(const BlockKey& key) const;
 
   std::vector<VolumeOperation> volume_operations_;
   absl::flat_hash_set<VolumeId> operand_ids_;
   absl::btree_map<BlockKey, uint64_t> zeroed_ranges_;  // First block to end block. Disjoint.
   absl::flat_hash_map<BlockKey, BlockRefs> blocks_;
+  bool has_zeroes_ = false;
   // The keys of blocks_ as bits, of which no mask is 0, for the volumes in ordered_volume_ids_. A
   // volume's first find_blocks() adds it, so that plain writes and other volumes do not pay for it.
   mutable absl::btree_map<GroupKey, uint64_t> group_masks_;

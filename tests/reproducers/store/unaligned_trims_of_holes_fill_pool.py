@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A block takes space from its first write, so trimming an empty volume takes none (docs/space.md).
 
 A host trims a volume that was never written, in ranges of 64 KiB that start at sector 63, as a file
