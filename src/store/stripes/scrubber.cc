@@ -7,6 +7,10 @@
 namespace pairstore::stripes {
 namespace {
 
+constexpr Duration kWaitingTimeUnit = std::chrono::milliseconds(100);
+constexpr int kCheckpointsPerInterval = 16;
+constexpr Duration kMinCheckpointPeriod = std::chrono::seconds(1);
+
 // Repeats a scrub step that could not verify or repair a disk, so that a reconnection leaves no
 // damage behind. A disk that stays away for timeout delays no further step.
 class RetryPolicy {
@@ -36,7 +40,31 @@ class RetryPolicy {
 
 }  // namespace
 
+ScrubRecord Scrubber::get_record() const {
+  ScrubRecord record = record_;
+  if (wait_start_time_) {
+    record.next_row = static_cast<uint32_t>(std::min<int64_t>(
+        (environment_.runtime.get_time() - *wait_start_time_) / kWaitingTimeUnit, UINT32_MAX));
+  }
+  return record;
+}
+
+void Scrubber::start_task() {
+  task_ = run_scrubs();
+  checkpoint_task_ = request_checkpoints();
+}
+
+Task<> Scrubber::request_checkpoints() {
+  const Duration interval = environment_.pool.get_settings().scrub.interval;
+  while (true) {
+    co_await sleep_for(environment_.runtime,
+                       std::max(kMinCheckpointPeriod, interval / kCheckpointsPerInterval));
+    environment_.request_checkpoint();
+  }
+}
+
 void Scrubber::reset_position() {
+  wait_start_time_.reset();
   record_.next_segment_id = 1;
   record_.next_row = 0;
   record_.lost_row_count = 0;
@@ -51,7 +79,10 @@ void Scrubber::restart_scrub() {
 Task<> Scrubber::run_scrubs() {
   while (true) {
     if (!is_running()) {
-      co_await sleep_for(environment_.runtime, environment_.pool.get_settings().scrub.interval);
+      const Duration interval = environment_.pool.get_settings().scrub.interval;
+      const Duration waiting_time = std::min(interval, record_.next_row * kWaitingTimeUnit);
+      wait_start_time_ = environment_.runtime.get_time() - waiting_time;
+      co_await sleep_for(environment_.runtime, interval - waiting_time);
       reset_position();
     }
     co_await scrub_segments();

@@ -8,6 +8,7 @@ namespace pairstore::stripes {
 // Stored, so that a scrub continues after a takeover.
 struct ScrubRecord {
   SegmentId next_segment_id = 0;  // 0 between scrubs.
+  // Between scrubs: the time that the owners have waited since the last one, in units of 100 ms.
   uint32_t next_row = 0;
   uint32_t completed_count = 0;
   uint64_t lost_row_count = 0;           // Found by the current scrub so far.
@@ -22,8 +23,8 @@ class Scrubber {
       : environment_(environment), table_(table) {}
 
   void restore_record(const ScrubRecord& record) { record_ = record; }
-  [[nodiscard]] const ScrubRecord& get_record() const { return record_; }
-  void start_task() { task_ = run_scrubs(); }
+  [[nodiscard]] ScrubRecord get_record() const;
+  void start_task();
   void restart_scrub();
 
   [[nodiscard]] bool is_running() const { return record_.next_segment_id != 0; }
@@ -34,6 +35,8 @@ class Scrubber {
  private:
   void reset_position();
   Task<> run_scrubs();
+  // An idle pool writes no checkpoint, so a takeover would lose the progress or the waiting time.
+  Task<> request_checkpoints();
   Task<> scrub_segments();
 
   StoreEnvironment& environment_;
@@ -41,7 +44,9 @@ class Scrubber {
   ScrubRecord record_;
   // A scrub leaves out segments that were created after it started, or it might never end.
   SegmentId last_segment_id_ = 0;
+  std::optional<TimePoint> wait_start_time_;  // Between scrubs. It includes earlier owners' waits.
   Task<> task_;
+  Task<> checkpoint_task_;
 };
 
 // Reads every column of the segment without repairing it. Returns one line for each defect.

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A pool is scrubbed once in each scrub.interval.
 
 With an interval of 10 s, the pool changes its owner every 4 s. Each change restarts the interval,

@@ -193,6 +193,19 @@ TEST_F(ScrubTest, PeriodicScrubRepairsHeadersDataPaddingAndParity) {
   EXPECT_EQ(get_disk_status(get_column_disk(1, 0)).repaired_block_count(), 2);
 }
 
+TEST_F(ScrubTest, TakeoversDoNotRestartTheInterval) {
+  commit_blocks(1);
+  for (int count = 0; count < 5; ++count) {
+    EXPECT_EQ(array_->get_redundancy_status().completed_scrub_count(), 0);
+    std::ignore = bed_.take_checkpoint_request();
+    bed_.run_for(bed_.get_settings().scrub.interval * 2 / 9);
+    EXPECT_TRUE(bed_.take_checkpoint_request());
+    commit_blocks(1);
+    reopen_array();
+  }
+  EXPECT_EQ(array_->get_redundancy_status().completed_scrub_count(), 1);
+}
+
 TEST_F(ScrubTest, ScrubOfIntactDataWritesNothing) {
   commit_blocks(600);
   const uint64_t write_count = disks_.get_counters().write_count;
