@@ -143,9 +143,13 @@ Status run_self_tests() {
   for (size_t parity_count = 1; parity_count <= kMaxColumnsPerShelf; ++parity_count) {
     for (size_t data_count = parity_count; data_count <= kShelfMajority * parity_count;
          ++data_count) {
-      if (is_erasure_code_correct(data_count, data_count + parity_count)) continue;
-      return make_self_test_error(fmt::format("the {}+{} erasure code", data_count, parity_count),
-                                  "ISA-L");
+      const size_t column_count = data_count + parity_count;
+      // A metadata segment can have one data column less.
+      for (size_t count = data_count; count > 0 && count + 1 >= data_count; --count) {
+        if (is_erasure_code_correct(count, column_count)) continue;
+        return make_self_test_error(
+            fmt::format("the {}+{} erasure code", count, column_count - count), "ISA-L");
+      }
     }
   }
   return {};

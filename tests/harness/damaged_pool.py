@@ -13,6 +13,7 @@ from harness.waiting import wait_until
 MIB = 1024 * 1024
 BLOCK_SIZE = 4096
 SECTOR_SIZE = 512
+DATA_KIND = 1
 VOLUME = "records"
 CONTENTS = random.Random(1).randbytes(16 * MIB)
 LOST_OFFSET = 5 * BLOCK_SIZE
@@ -85,6 +86,7 @@ class DamagedPool:
     def find_rows(self, kind: int, is_selected: Callable[[tuple[int, ...]], bool]) -> set[int]:
         """Return the disk offsets of the blocks whose stripe header entries are selected."""
         offsets = set()
+        column_count = 4 if kind == DATA_KIND else 3
         for path in self.paths:
             with path.open("rb") as file:
                 image = file.read(64 * MIB)
@@ -94,7 +96,7 @@ class DamagedPool:
                 for index in range(struct.unpack_from("<I", image, start + 28)[0]):
                     tag = struct.unpack_from("<4I", image, start + 36 + 20 * index)
                     if tag[0] == kind and is_selected(tag):
-                        offsets.add(start + (index + 1) // 4 * BLOCK_SIZE)
+                        offsets.add(start + (index + 1) // column_count * BLOCK_SIZE)
         assert offsets
         return offsets
 
@@ -109,7 +111,8 @@ class DamagedPool:
                     file.write(garbage)
 
     def damage_lost_block(self) -> None:
-        self.damage_rows(self.find_rows(1, lambda tag: tag[2:] == (0, LOST_OFFSET // BLOCK_SIZE)))
+        self.damage_rows(
+            self.find_rows(DATA_KIND, lambda tag: tag[2:] == (0, LOST_OFFSET // BLOCK_SIZE)))
 
     def restore_rows(self) -> None:
         for (path, offset), (original, garbage) in self.saved_cells.items():

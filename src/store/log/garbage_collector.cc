@@ -108,13 +108,14 @@ std::vector<SegmentId> GarbageCollector::list_victims(Purpose purpose) const {
   std::vector<std::pair<uint32_t, SegmentId>> candidates;
   for (const auto& [segment_id, usage] : log_.get_segments()) {
     if (usage.live_blocks == 0 || !log_.is_collectable(segment_id)) continue;
+    const uint64_t live_blocks = log_.scale_blocks(usage.stream, usage.live_blocks);
     const bool is_eligible = purpose == Purpose::kFreeSpace
-                                 ? usage.live_blocks <= plan_.max_victim_live_blocks
-                                 : exceptions_.needs_relocation(log_.get_array(), segment_id);
+                                 ? live_blocks <= plan_.max_victim_live_blocks
+                                 : exceptions_.needs_relocation(log_, segment_id);
     if (!is_eligible || exceptions_.blocked_ids.contains(segment_id)) continue;
     if (failed_ids_.contains(segment_id)) continue;
     // A partly collected segment is finished first.
-    candidates.emplace_back(usage.collected_offset > 0 ? 0 : usage.live_blocks, segment_id);
+    candidates.emplace_back(usage.collected_offset > 0 ? 0 : live_blocks, segment_id);
   }
   std::ranges::sort(candidates);
   std::vector<SegmentId> victims;
@@ -132,7 +133,8 @@ bool GarbageCollector::should_continue(Purpose purpose) const {
 }
 
 uint64_t GarbageCollector::get_pending_blocks(uint64_t Move::* move_size) const {
-  uint64_t block_count = writer_.estimate_flush_pages(plan_.page_count) + plan_.blob_blocks;
+  uint64_t block_count = log_.scale_blocks(
+      LogStream::kMetadata, writer_.estimate_flush_pages(plan_.page_count) + plan_.blob_blocks);
   for (const Move& move : moves_) block_count += move.*move_size;
   return block_count;
 }
@@ -153,7 +155,8 @@ Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) 
          !failed_ids_.contains(segment_id)) {
     const uint32_t end_offset = std::min(offset + step, usage.end_offset);
     const uint64_t block_count = end_offset - offset;
-    const uint64_t max_live_blocks = std::min<uint64_t>(block_count, usage.live_blocks);
+    const uint64_t max_live_blocks =
+        log_.scale_blocks(usage.stream, std::min<uint64_t>(block_count, usage.live_blocks));
     if (moves_.size() == kMaxConcurrentMoves || !has_space_for(max_live_blocks)) {
       is_out_of_space_ = moves_.empty();
       if (!moves_.empty()) co_await finish_oldest_move();
@@ -161,9 +164,10 @@ Task<> GarbageCollector::collect_segment(SegmentId segment_id, Purpose purpose) 
     }
     reclaimed_blocks_ +=
         scale_to_new_segment(log_, usage, end_offset) - scale_to_new_segment(log_, usage, offset);
-    moves_.push_back({segment_id, offset, end_offset, max_live_blocks,
-                      block_count * usage.live_blocks / usage.end_offset,
-                      move_stripes(segment_id, offset, end_offset)});
+    moves_.push_back(
+        {segment_id, offset, end_offset, max_live_blocks,
+         log_.scale_blocks(usage.stream, block_count * usage.live_blocks / usage.end_offset),
+         move_stripes(segment_id, offset, end_offset)});
     offset = end_offset;
   }
 }

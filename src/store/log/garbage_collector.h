@@ -28,10 +28,9 @@ struct SegmentExceptions {
     mapped_blocks.erase(segment_id);
   }
 
-  [[nodiscard]] bool needs_relocation(const SegmentArray& array, SegmentId segment_id) const {
+  [[nodiscard]] bool needs_relocation(const SegmentLog& log, SegmentId segment_id) const {
     return !blocked_ids.contains(segment_id) &&
-           (damaged_ids.contains(segment_id) ||
-            array.get_segment_state(segment_id).needs_relocation);
+           (damaged_ids.contains(segment_id) || log.needs_relocation(segment_id));
   }
 };
 

@@ -169,6 +169,7 @@ Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batc
   has_blob_copies_ = batch.feature_level >= kFourthFeatureLevel &&
                      environment_.runtime.get_time() >= blob_copy_retry_time_;
   while (true) {
+    array_->set_extra_metadata_parity(has_blob_copies_);
     Result<std::string> root = co_await try_write_checkpoint(batch);
     if (root) {
       checkpoint_failures_.reset();
@@ -519,7 +520,7 @@ Task<Result<Checkpoint>> LogStore::append_checkpoint(const CheckpointBatch& batc
 bool LogStore::must_vacate_segment(SegmentId segment_id) const {
   return log_.get_segments().at(segment_id).collected_offset > 0 ||
          segment_exceptions_.damaged_ids.contains(segment_id) ||
-         segment_exceptions_.needs_relocation(*array_, segment_id);
+         segment_exceptions_.needs_relocation(log_, segment_id);
 }
 
 void LogStore::record_checkpoint_failure(const Error& error) {
@@ -570,7 +571,7 @@ Task<> LogStore::release_checkpoint(std::weak_ptr<const Checkpoint> previous,
 void LogStore::request_background_work() {
   const bool needs_relocation = std::ranges::any_of(log_.get_segments(), [&](const auto& segment) {
     const auto& [segment_id, usage] = segment;
-    return segment_exceptions_.needs_relocation(*array_, segment_id) &&
+    return segment_exceptions_.needs_relocation(log_, segment_id) &&
            !usage.is_held_by_detached_pages();
   });
   if (needs_relocation || should_merge_data_ || confirmed_->map.has_sweep() ||

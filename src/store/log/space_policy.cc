@@ -40,9 +40,12 @@ Occupancy measure_occupancy(const SegmentLog& log) {
 }
 
 // Returns the blocks that a checkpoint appends, without those of garbage collection.
-uint64_t estimate_checkpoint_blocks(uint64_t batch_blocks, const SpacePlan& plan) {
+uint64_t estimate_checkpoint_blocks(const SegmentArray& array, uint64_t batch_blocks,
+                                    const SpacePlan& plan) {
   const uint64_t payload_blocks =
-      batch_blocks + estimate_page_writes(2 * batch_blocks, plan.page_count) + plan.blob_blocks;
+      batch_blocks +
+      array.scale_metadata_blocks(
+          estimate_page_writes(2 * batch_blocks, plan.page_count) + plan.blob_blocks, plan.width);
   return payload_blocks + (payload_blocks / 16);  // Stripe headers and padding.
 }
 
@@ -55,7 +58,9 @@ SpacePlan plan_space(const SegmentArray& array, const Occupancy& occupancy,
   const uint64_t segment_blocks = std::max<uint64_t>(array.get_new_segment_capacity(width), 1);
   SpacePlan plan{
       .width = width,
-      .min_free_segments = kMinFreeSegments + (demand.blob_blocks / segment_blocks),
+      .min_free_segments =
+          kMinFreeSegments +
+          (array.scale_metadata_blocks(demand.blob_blocks, width) / segment_blocks),
       .max_moved_blocks =
           (kMaxMovesPerWrite * (demand.batch_blocks + demand.blob_blocks)) + kMinMoveLimit,
       .max_victim_live_blocks = segment_blocks,
@@ -63,12 +68,13 @@ SpacePlan plan_space(const SegmentArray& array, const Occupancy& occupancy,
       .page_count = occupancy.metadata_blocks};
   plan.has_space_for_batch =
       subtract_saturating(array.get_free_segment_count(), kStreamCount) * segment_blocks >=
-      estimate_checkpoint_blocks(demand.batch_blocks, plan);
+      estimate_checkpoint_blocks(array, demand.batch_blocks, plan);
 
   // Collected space is writable only after the commit, so the reserve must hold the next batch and
   // what is moved along with it, also after the loss of a shelf has closed the open segments.
   const uint64_t total_blocks = occupancy.segment_count * segment_blocks;
-  const uint64_t next_batch_blocks = estimate_checkpoint_blocks(demand.next_batch_blocks, plan);
+  const uint64_t next_batch_blocks =
+      estimate_checkpoint_blocks(array, demand.next_batch_blocks, plan);
   const uint64_t reserve =
       next_batch_blocks +
       ((plan.min_free_segments + kPartialSegments + kStreamCount + 1) * segment_blocks);
@@ -129,7 +135,8 @@ SpacePlan plan_checkpoint_space(const SegmentLog& log, const SpaceDemand& demand
     const SpacePlan plan = plan_narrow_space(array, occupancy, demand, width);
     const uint64_t spare_segments =
         subtract_saturating(array.get_free_segment_count(), plan.min_free_segments + kStreamCount);
-    if (spare_segments * narrow_blocks < estimate_checkpoint_blocks(demand.batch_blocks, plan))
+    if (spare_segments * narrow_blocks <
+        estimate_checkpoint_blocks(array, demand.batch_blocks, plan))
       continue;
     return plan;
   }

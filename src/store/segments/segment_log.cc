@@ -15,7 +15,7 @@ void SegmentLog::restore(SegmentTable segments, SegmentId next_segment_id) {
 void SegmentLog::begin_transaction(SegmentWidth width) {
   width_ = width;
   for (SegmentId& segment_id : open_segment_ids_) {
-    if (segment_id != 0 && array_.get_segment_state(segment_id).needs_relocation) segment_id = 0;
+    if (segment_id != 0 && needs_relocation(segment_id)) segment_id = 0;
   }
   initially_open_segment_ids_ = open_segment_ids_;
   first_created_id_ = next_segment_id_;
@@ -43,7 +43,11 @@ Status SegmentLog::append_blocks(LogStream stream, std::span<const BlockAppend> 
         return make_error(ErrorCode::kNoSpace, "all {} segments are in use", segments_.size());
       }
       segment_id = next_segment_id_++;
-      array_.create_segment(segment_id, width_);
+      if (stream == LogStream::kMetadata) {
+        array_.create_metadata_segment(segment_id, width_);
+      } else {
+        array_.create_segment(segment_id, width_);
+      }
       segments_[segment_id].stream = stream;
     }
     const size_t appended_count = array_.append_blocks(segment_id, blocks, pointers);
@@ -109,6 +113,11 @@ bool SegmentLog::is_committed(BlockAddress address) const {
 bool SegmentLog::is_collectable(SegmentId segment_id) const {
   return segment_id < first_created_id_ &&
          std::ranges::count(initially_open_segment_ids_, segment_id) == 0;
+}
+
+bool SegmentLog::needs_relocation(SegmentId segment_id) const {
+  return array_.get_segment_state(segment_id).needs_relocation ||
+         (!segments_.at(segment_id).holds_data() && array_.lacks_metadata_parity(segment_id));
 }
 
 uint32_t SegmentLog::get_new_segment_capacity() const {

@@ -82,7 +82,14 @@ class SegmentLog {
   [[nodiscard]] bool is_committed(BlockAddress address) const;
   // False for a segment that is open for appends or has appends of this transaction.
   [[nodiscard]] bool is_collectable(SegmentId segment_id) const;
+  // True if moving the segment's live blocks now would gain redundancy or capacity.
+  [[nodiscard]] bool needs_relocation(SegmentId segment_id) const;
   [[nodiscard]] uint32_t get_new_segment_capacity() const;
+  // See SegmentArray::scale_metadata_blocks().
+  [[nodiscard]] uint64_t scale_blocks(LogStream stream, uint64_t block_count) const {
+    return stream == LogStream::kMetadata ? array_.scale_metadata_blocks(block_count, width_)
+                                          : block_count;
+  }
   // Returns the blocks that all streams together can append in this transaction.
   [[nodiscard]] uint64_t get_writable_blocks() const;
   // Returns the number of free segments after this transaction's removed ones are deleted.

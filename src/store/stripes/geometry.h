@@ -8,7 +8,7 @@ namespace pairstore::stripes {
 
 // How a pool's disks are divided. Only extents_per_disk can change, when the disks grow.
 struct Geometry {
-  uint32_t columns_per_shelf = 0;  // Also the number of parity columns of every segment.
+  uint32_t columns_per_shelf = 0;  // Also the number of parity columns of a data segment.
   uint32_t extents_per_disk = 0;
   uint32_t rows_per_extent = 0;
 

@@ -88,14 +88,15 @@ struct Segment : SegmentDescriptor {
 
 using SegmentPointer = std::shared_ptr<Segment>;
 using SegmentMap = absl::btree_map<SegmentId, SegmentPointer>;
-using ErasureCodes = std::map<uint32_t, ErasureCode>;  // By column count.
+// By data column count and column count.
+using ErasureCodes = std::map<std::pair<uint32_t, uint32_t>, ErasureCode>;
 
 // Adds the segment's code to codes if it is missing.
 inline SegmentPointer make_segment(SegmentId segment_id, const SegmentDescriptor& descriptor,
                                    uint32_t row_capacity, const DiskList& disks,
                                    ErasureCodes& codes) {
-  const auto code = codes.try_emplace(descriptor.column_count, descriptor.data_column_count,
-                                      descriptor.column_count);
+  const auto code = codes.try_emplace({descriptor.data_column_count, descriptor.column_count},
+                                      descriptor.data_column_count, descriptor.column_count);
   auto segment =
       std::make_shared<Segment>(Segment{descriptor, segment_id, row_capacity, &code.first->second});
   for (size_t column = 0; column < descriptor.column_count; ++column) {

@@ -154,7 +154,30 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
   void create_segment(SegmentId segment_id, SegmentWidth width) override {
-    table_.create_segment(segment_id, width, environment_.runtime.generate_random());
+    table_.create_segment(segment_id, width, environment_.runtime.generate_random(),
+                          table_.get_new_data_column_count(width));
+  }
+
+  void set_extra_metadata_parity(bool is_enabled) override {
+    has_extra_metadata_parity_ = is_enabled;
+  }
+
+  void create_metadata_segment(SegmentId segment_id, SegmentWidth width) override {
+    table_.create_segment(segment_id, width, environment_.runtime.generate_random(),
+                          limit_metadata_columns(table_.get_new_data_column_count(width), width));
+  }
+
+  bool lacks_metadata_parity(SegmentId segment_id) const override {
+    const Segment& segment = *table_.get_segment(segment_id);
+    return has_extra_metadata_parity_ &&
+           segment.column_count - segment.data_column_count ==
+               table_.get_geometry().columns_per_shelf &&
+           table_.can_create_full_width_segment(disks_.get_preferred_disks());
+  }
+
+  uint64_t scale_metadata_blocks(uint64_t block_count, SegmentWidth width) const override {
+    const uint32_t column_count = table_.get_new_data_column_count(width);
+    return block_count * column_count / limit_metadata_columns(column_count, width);
   }
 
   size_t append_blocks(SegmentId segment_id, std::span<const BlockAppend> blocks,
@@ -313,6 +336,17 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   }
 
  private:
+  // Returns the data columns of a metadata segment, where other segments have data_column_count.
+  [[nodiscard]] uint32_t limit_metadata_columns(uint32_t data_column_count,
+                                                SegmentWidth width) const {
+    const uint32_t columns_per_shelf = table_.get_geometry().columns_per_shelf;
+    const uint32_t min_count = width == SegmentWidth::kAvailableDisks
+                                   ? columns_per_shelf
+                                   : (kShelfMajority * columns_per_shelf) - 1;
+    return data_column_count -
+           (has_extra_metadata_parity_ && data_column_count > min_count ? 1 : 0);
+  }
+
   [[nodiscard]] bool can_hold_with_parity(uint64_t data_bytes, size_t disks_per_shelf) const {
     const Geometry geometry = table_.get_geometry();
     const uint64_t full_width_size = get_default_data_disk_size(data_bytes, disks_per_shelf);
@@ -415,6 +449,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   size_t stored_disk_count_ = 0;  // In the restored state, with its empty slots.
   DiskMask last_usable_disks_;
   uint64_t disk_change_count_ = 0;  // Of last_usable_disks_.
+  bool has_extra_metadata_parity_ = false;
   bool is_restored_ = false;
   Task<> first_probes_;
 };

@@ -63,6 +63,7 @@ struct StripeSummary {
 };
 
 inline constexpr size_t kMaxColumnCount = kShelfCount * kMaxColumnsPerShelf;
+inline constexpr size_t kMaxParityColumnCount = kMaxColumnsPerShelf + 1;
 
 // One extent of one disk. Block i of the extent belongs to row i of the segment.
 struct SegmentColumn {
@@ -146,6 +147,17 @@ class SegmentArray : public DiskManager, public BlockSource {
   virtual bool select_allocation_disks(std::optional<uint64_t> used_bytes) = 0;
   // Requires get_free_segment_count() > 0. If too few disks are available, flush() fails.
   virtual void create_segment(SegmentId segment_id, SegmentWidth width) = 0;
+  // While is_enabled, a metadata segment has a parity column in place of its last data column, so
+  // that its rows survive one bad sector and the loss of a shelf. It is never narrower than other
+  // segments of its SegmentWidth are with one shelf down.
+  virtual void set_extra_metadata_parity(bool is_enabled) = 0;
+  // Like create_segment().
+  virtual void create_metadata_segment(SegmentId segment_id, SegmentWidth width) = 0;
+  // True if a new metadata segment would have full width and more parity than this one.
+  [[nodiscard]] virtual bool lacks_metadata_parity(SegmentId segment_id) const = 0;
+  // Returns how many blocks of other new segments take the space of block_count metadata blocks.
+  [[nodiscard]] virtual uint64_t scale_metadata_blocks(uint64_t block_count,
+                                                       SegmentWidth width) const = 0;
   // Adds a prefix of blocks to the segment, appends their pointers to `pointers`, and returns the
   // prefix's length. Consecutive blocks of one call are mostly adjacent on one disk. Returns 0 only
   // if the segment accepts no more appends: it is full, or the set of available disks has changed.

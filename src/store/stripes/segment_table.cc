@@ -92,16 +92,16 @@ uint32_t SegmentTable::get_new_data_column_count(SegmentWidth width) const {
   return static_cast<uint32_t>(choose_disks(width).size()) - geometry_.columns_per_shelf;
 }
 
-void SegmentTable::create_segment(SegmentId segment_id, SegmentWidth width, uint64_t nonce) {
+void SegmentTable::create_segment(SegmentId segment_id, SegmentWidth width, uint64_t nonce,
+                                  uint32_t data_column_count) {
   PAIRSTORE_CHECK(get_free_segment_count() > 0);
   PAIRSTORE_CHECK(!segments_.contains(segment_id));
   std::vector<uint16_t> disk_indexes = choose_disks(width);
   // Parity columns serve no reads, so every disk takes its turn at holding them.
   std::ranges::rotate(disk_indexes, disk_indexes.begin() + (segment_id % disk_indexes.size()));
   const auto column_count = static_cast<uint32_t>(disk_indexes.size());
-  SegmentDescriptor descriptor{.nonce = nonce,
-                               .data_column_count = column_count - geometry_.columns_per_shelf,
-                               .column_count = column_count};
+  SegmentDescriptor descriptor{
+      .nonce = nonce, .data_column_count = data_column_count, .column_count = column_count};
   for (size_t column = 0; column < column_count; ++column) {
     descriptor.columns[column] = {.disk_index = disk_indexes[column],
                                   .extent_index = allocator_.allocate_extent(disk_indexes[column])};
@@ -119,9 +119,11 @@ Status SegmentTable::restore_segment(SegmentId segment_id, const SegmentDescript
   const auto reserve_column = [&](const SegmentColumn& column) {
     return column.valid_row_count <= descriptor.row_count && allocator_.reserve_extent(column);
   };
+  const uint32_t parity_count = descriptor.column_count - descriptor.data_column_count;
   if (segments_.contains(segment_id) || descriptor.column_count > kMaxColumnCount ||
-      descriptor.column_count <= geometry_.columns_per_shelf ||
-      descriptor.data_column_count != descriptor.column_count - geometry_.columns_per_shelf ||
+      descriptor.data_column_count == 0 || descriptor.data_column_count > descriptor.column_count ||
+      parity_count < geometry_.columns_per_shelf ||
+      parity_count > geometry_.columns_per_shelf + 1 ||
       descriptor.row_count > geometry_.rows_per_extent ||
       !std::ranges::all_of(std::span(descriptor.columns).first(descriptor.column_count),
                            reserve_column)) {
@@ -168,11 +170,14 @@ bool SegmentTable::needs_relocation(const Segment& segment) const {
   const ColumnSet failed_columns = segment.select_columns(
       [&](size_t column) { return segment.disks[column]->record.is_failed != 0; });
   if (segment.column_count == full_column_count && failed_columns.none()) return false;
-  if (is_allocation_degraded()) return false;
   // Data that lacks a column is worth moving even to a slow disk.
-  const DiskMask candidates =
-      failed_columns.any() ? disks_.get_usable_disks() : disks_.get_preferred_disks();
-  return choose_disks_among(candidates).size() == full_column_count;
+  return can_create_full_width_segment(failed_columns.any() ? disks_.get_usable_disks()
+                                                            : disks_.get_preferred_disks());
+}
+
+bool SegmentTable::can_create_full_width_segment(const DiskMask& candidates) const {
+  return !is_allocation_degraded() &&
+         choose_disks_among(candidates).size() == kShelfCount * geometry_.columns_per_shelf;
 }
 
 uint64_t SegmentTable::get_degraded_bytes() const {

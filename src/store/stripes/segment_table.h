@@ -20,7 +20,9 @@ class SegmentTable {
   // Applies the additions and invalidations of disks in the DiskTable.
   void handle_disk_change();
 
-  void create_segment(SegmentId segment_id, SegmentWidth width, uint64_t nonce);
+  // data_column_count is get_new_data_column_count(width), or one less for another parity column.
+  void create_segment(SegmentId segment_id, SegmentWidth width, uint64_t nonce,
+                      uint32_t data_column_count);
   Status restore_segment(SegmentId segment_id, const SegmentDescriptor& descriptor);
   void delete_segment(SegmentId segment_id);
 
@@ -41,6 +43,7 @@ class SegmentTable {
   [[nodiscard]] std::vector<uint16_t> list_free_extents(size_t disk_index, size_t max_count) const {
     return allocator_.list_free_extents(disk_index, max_count);
   }
+  [[nodiscard]] bool can_create_full_width_segment(const DiskMask& candidates) const;
   // True if the segment is narrow or uses a failed disk, and a new segment would be neither.
   [[nodiscard]] bool needs_relocation(const Segment& segment) const;
 

@@ -105,7 +105,7 @@ void StripeScan::correct_row(const StripeHeader& header, uint32_t row) {
 }
 
 void StripeScan::correct_parity(uint32_t row) {
-  std::array<std::array<std::byte, kBlockSize>, kMaxColumnsPerShelf> parity;
+  std::array<std::array<std::byte, kBlockSize>, kMaxParityColumnCount> parity;
   ColumnPointers expected = rows_.get_row(row);
   for (size_t column = segment_.data_column_count; column < segment_.column_count; ++column) {
     expected[column] = parity[column - segment_.data_column_count].data();

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """One corrupt sector and the loss of one shelf lose at most the three blocks of that sector's row.
 
 A page of the location tree of a 4+2 pool is latently corrupt, and another shelf returns with an
@@ -15,7 +14,7 @@ from harness.cluster import STALL_TOLERANT_SETTINGS
 
 BLOCK_COUNT = 16 * MIB // BLOCK_SIZE
 DATA_KIND, LOCATION_PAGE_KIND = 1, 3
-DATA_COLUMN_COUNT = 4
+DATA_COLUMN_COUNTS = (3, 4)  # Of metadata segments from feature level 4, and of all others.
 MAX_LOST_BLOCK_COUNT = 3
 ATTEMPT_COUNT = 5
 
@@ -26,8 +25,9 @@ def find_last_row(cluster, kind):
     The offset is that of the row's cell in the header's column. Tag i describes cell i + 1.
     """
     for header in reversed(cluster.list_stripe_headers()):
-        for row in range((len(header.tags) + 1) // DATA_COLUMN_COUNT - 1, 0, -1):
-            tags = header.tags[row * DATA_COLUMN_COUNT - 1:][:DATA_COLUMN_COUNT]
+        for row in range((len(header.tags) + 1) // max(DATA_COLUMN_COUNTS) - 1, 0, -1):
+            tags = [tag for count in DATA_COLUMN_COUNTS
+                    for tag in header.tags[row * count - 1:][:count]]
             if all(tag[0] == kind for tag in tags):
                 return header, header.offset + row * BLOCK_SIZE
     return None

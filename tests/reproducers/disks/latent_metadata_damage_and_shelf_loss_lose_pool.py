@@ -40,13 +40,14 @@ def main():
                 for header in cluster.list_stripe_headers()
                 if sum(tag[0] == BLOB_KIND for tag in header.tags) >= 8
             ][-1]
-            # Cells 4 to 7 form the stripe's second row. The header's column holds cell 4.
-            cell_index = next(
-                index
-                for index in range(4, len(header.tags) - 2, 4)
-                if header.tags[index - 1][0] == BLOB_KIND
+            # The header's column holds the first cell of each row. A row has 3 cells from feature
+            # level 4, and 4 before.
+            row_index = next(
+                row
+                for row in range(1, (len(header.tags) + 1) // 4)
+                if all(header.tags[row * count - 1][0] == BLOB_KIND for count in (3, 4))
             )
-            offset = header.offset + cell_index // 4 * BLOCK_SIZE
+            offset = header.offset + row_index * BLOCK_SIZE
             if not IS_CONTROL and b"xxxxxxxx" not in replace_cell(header.path, offset):
                 raise SetupError(
                     f"offset {offset} of {header.path} does not hold the volume catalog"

@@ -21,6 +21,7 @@ BLOCK_SIZE = 4096
 OWNERSHIP_PAGE_KIND = 4
 VOLUME_SIZE = 112 * MIB
 WRITE_SIZE = 256 * KIB
+METADATA_COLUMN_COUNT = 3
 
 
 def find_ownership_rows(cluster):
@@ -35,7 +36,7 @@ def find_ownership_rows(cluster):
             for index in range(struct.unpack_from("<I", image, start + 28)[0]):
                 kind = struct.unpack_from("<I", image, start + 36 + 20 * index)[0]
                 if kind == OWNERSHIP_PAGE_KIND:
-                    offsets.add(start + (index + 1) // 4 * BLOCK_SIZE)
+                    offsets.add(start + (index + 1) // METADATA_COLUMN_COUNT * BLOCK_SIZE)
     if not offsets:
         raise SetupError("no stripe header lists an ownership page")
     return offsets

@@ -16,11 +16,16 @@ class AbsentDiskTest : public DamageFixture {
 
   AbsentDiskTest() { write_range(kRange); }
 
-  void corrupt_block_and_stop_other_shelf(uint32_t checksum) {
+  // A map page has another parity column, so its row gets a second corrupt cell.
+  void corrupt_block_and_stop_other_shelf(uint32_t checksum, bool is_map_page = true) {
     for (const DiskAddress disk : disks_.list_disks()) {
       for (const auto& [row_index, block] : disks_.get_disk_image(disk)) {
         if (compute_crc32c(*block) != checksum) continue;
         disks_.corrupt_block(disk, row_index);
+        if (is_map_page) {
+          disks_.corrupt_block({disk.shelf_index, static_cast<uint16_t>(1 - disk.slot_index)},
+                               row_index);
+        }
         stopped_shelf_index_ = (disk.shelf_index + 1) % kShelfCount;
       }
     }
@@ -28,7 +33,8 @@ class AbsentDiskTest : public DamageFixture {
   }
 
   void make_data_block_unavailable() {
-    corrupt_block_and_stop_other_shelf(compute_crc32c(read_range({1, kBlock, 1}).value()));
+    corrupt_block_and_stop_other_shelf(compute_crc32c(read_range({1, kBlock, 1}).value()),
+                                       /*is_map_page=*/false);
   }
 
   // Makes garbage collection visit every segment.

@@ -66,7 +66,8 @@ TEST_F(RecordRunsTest, CheckpointWritesOnlyTheChangedMetadataPages) {
     metadata_pages_[random_() % kPageCount] = make_page();
     return Changes();
   });
-  EXPECT_LT(written_bytes, kPagesSize / 6);
+  // Half of the written bytes are parity.
+  EXPECT_LT(written_bytes / 2, kPagesSize / 9);
   expect_consistent_store();
 }
 
