@@ -13,3 +13,4 @@ under four free segments, all disks count and the allocator takes the emptiest, 
 **Cost.** In the second case new data is degraded until the disks are replaced.
 
 **Not covered.** In the second case the count is still too high if it needs more missing columns per segment than that rule allows.
+With as many failed disks as parity columns, a full pool is still overwritten (`FailedDisksTest`).

@@ -9,5 +9,3 @@ disks that did not exist, and all writes stopped when the real ones were full. T
 if they never had a disk and no segment refers to them.
 
 **Tests.** `StoredSlotsThatNeverHadADiskAreDropped`, `operator/uninstalled_disks_count_as_capacity.py`, `operator/uninstalled_disk_slots_are_permanent.py`.
-
-**Not covered.** After an interrupted `disk add`, a slot that only some shelves have counts in full until the command is repeated.

@@ -220,6 +220,26 @@ std::string DiskTable::get_disk_name(size_t disk_index) const {
   return get_data_disk_name(environment_.pool, get_disk_address(disk_index));
 }
 
+size_t DiskTable::count_complete_slots() const {
+  std::array<size_t, kShelfCount> slot_counts{};
+  for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
+    const DiskAddress address = get_disk_address(disk_index);
+    if (disks_[disk_index]->record.disk_id != 0) {
+      slot_counts[address.shelf_index] = address.slot_index + 1;
+    }
+  }
+  std::ranges::replace(slot_counts, size_t{0}, disks_.size() / kShelfCount);
+  return std::max<size_t>(std::ranges::min(slot_counts), geometry_.columns_per_shelf);
+}
+
+DiskMask DiskTable::get_installed_disks() const {
+  DiskMask installed_disks =
+      select_disks([](const Disk& disk) { return disk.record.disk_id != 0; });
+  const size_t end_index = count_complete_slots() * kShelfCount;
+  for (size_t disk_index = 0; disk_index < end_index; ++disk_index) installed_disks.set(disk_index);
+  return installed_disks;
+}
+
 size_t DiskTable::count_columns(const DiskMask& disks) const {
   std::array<size_t, kShelfCount> shelf_column_counts{};
   size_t column_count = 0;

@@ -127,6 +127,11 @@ class DiskTable {
   }
   [[nodiscard]] DiskMask get_usable_disks() const { return select_disks(&Disk::is_usable); }
   [[nodiscard]] DiskMask get_preferred_disks() const { return select_disks(&Disk::is_preferred); }
+  // Returns the number of slots that have had a disk in every shelf. A shelf that has never been
+  // seen is assumed to have all of them.
+  [[nodiscard]] size_t count_complete_slots() const;
+  // Returns the disks of the complete slots, and the other disks that a shelf has reported.
+  [[nodiscard]] DiskMask get_installed_disks() const;
   // Returns the most columns that one segment can have on the disks.
   [[nodiscard]] size_t count_columns(const DiskMask& disks) const;
   // True if the disks can hold all data columns of a full-width segment.

@@ -4,7 +4,8 @@
 
 namespace pairstore::stripes {
 
-void ExtentAllocator::set_disk_count(size_t disk_count) {
+void ExtentAllocator::set_disks(size_t disk_count, const DiskMask& installed_disks) {
+  installed_disks_ = installed_disks;
   disks_.resize(disk_count,
                 {std::vector<bool>(geometry_.extents_per_disk), geometry_.extents_per_disk});
 }
@@ -21,7 +22,7 @@ void ExtentAllocator::grow_disks(uint32_t extents_per_disk) {
 std::vector<uint16_t> ExtentAllocator::choose_disks(const DiskMask& preferred_disks) const {
   std::array<std::vector<uint16_t>, kShelfCount> shelves;
   for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
-    if (disks_[disk_index].free_count == 0) continue;
+    if (!installed_disks_[disk_index] || disks_[disk_index].free_count == 0) continue;
     shelves[get_disk_address(disk_index).shelf_index].push_back(static_cast<uint16_t>(disk_index));
   }
   for (std::vector<uint16_t>& candidates : shelves) {
@@ -59,6 +60,7 @@ std::vector<size_t> ExtentAllocator::list_free_counts(size_t shelf_index,
   std::vector<size_t> all_free_counts;
   std::vector<size_t> free_counts;
   for (size_t disk_index = shelf_index; disk_index < disks_.size(); disk_index += kShelfCount) {
+    if (!installed_disks_[disk_index]) continue;
     all_free_counts.push_back(disks_[disk_index].free_count);
     if (counted_disks[disk_index]) free_counts.push_back(disks_[disk_index].free_count);
   }

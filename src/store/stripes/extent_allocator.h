@@ -10,8 +10,8 @@ class ExtentAllocator {
  public:
   explicit ExtentAllocator(Geometry geometry = {}) : geometry_(geometry) {}
 
-  // New disks are empty.
-  void set_disk_count(size_t disk_count);
+  // New disks are empty. Only installed_disks are chosen and counted.
+  void set_disks(size_t disk_count, const DiskMask& installed_disks);
   // Adds free extents at the end of each disk.
   void grow_disks(uint32_t extents_per_disk);
 
@@ -45,6 +45,7 @@ class ExtentAllocator {
 
   Geometry geometry_;
   std::vector<DiskSpace> disks_;
+  DiskMask installed_disks_;
 };
 
 }  // namespace pairstore::stripes

@@ -144,7 +144,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
 
   bool select_allocation_disks(std::optional<uint64_t> used_bytes) override {
     const size_t disk_count = table_.get_min_shelf_disk_count();
-    const bool can_omit_disks = disk_count < disks_.get_disk_count() / kShelfCount;
+    const bool can_omit_disks = disk_count < disks_.count_complete_slots();
     const bool has_space =
         used_bytes &&
         can_hold_with_parity(std::min(*used_bytes, environment_.pool.get_pool().capacity_bytes),
@@ -263,7 +263,7 @@ class ErasureCodedSegmentArray final : public SegmentArray {
 
   bool has_parity_reserve() const override {
     return can_hold_with_parity(environment_.pool.get_pool().capacity_bytes,
-                                disks_.get_disk_count() / kShelfCount);
+                                disks_.count_complete_slots());
   }
 
   uint64_t get_max_capacity_bytes() const override {
@@ -272,11 +272,11 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     // Includes the remainder that the division into extents leaves unused.
     const uint64_t disk_size =
         (geometry.extents_per_disk + uint64_t{1}) * (geometry.rows_per_extent + 1) * kBlockSize;
+    const size_t slot_count = disks_.count_complete_slots();
     const auto block_counts =
         std::views::iota(uint64_t{1}, disks_.get_disk_count() * (disk_size / kBlockSize));
     const auto end = std::ranges::partition_point(block_counts, [&](uint64_t block_count) {
-      return get_default_data_disk_size(block_count * kBlockSize,
-                                        disks_.get_disk_count() / kShelfCount) <= disk_size;
+      return get_default_data_disk_size(block_count * kBlockSize, slot_count) <= disk_size;
     });
     return static_cast<uint64_t>(end - block_counts.begin()) * kBlockSize;
   }

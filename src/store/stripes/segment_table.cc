@@ -10,7 +10,7 @@ void SegmentTable::set_geometry(Geometry geometry) {
 }
 
 void SegmentTable::handle_disk_change() {
-  allocator_.set_disk_count(disks_.get_disk_count());
+  allocator_.set_disks(disks_.get_disk_count(), disks_.get_installed_disks());
   for (const auto& [segment_id, segment] : segments_) apply_invalidations(*segment);
   handle_row_count_change();
 }
@@ -33,7 +33,7 @@ std::vector<uint16_t> SegmentTable::choose_disks_among(const DiskMask& candidate
 
 bool SegmentTable::is_allocation_degraded() const {
   return allows_degraded_allocation_ &&
-         get_min_shelf_disk_count() < disks_.get_disk_count() / kShelfCount &&
+         get_min_shelf_disk_count() < disks_.count_complete_slots() &&
          disks_.count_columns(disks_.get_usable_disks()) >
              kShelfMajority * geometry_.columns_per_shelf;
 }

@@ -296,6 +296,20 @@ TEST_F(StripeWriteTest, StoredSlotsThatNeverHadADiskAreDropped) {
   expect_all_blocks_readable();
 }
 
+TEST_F(StripeWriteTest, SlotCountsOnceEveryShelfHasADiskInIt) {
+  commit_blocks(1);
+  const uint64_t capacity_bytes = array_->get_max_capacity_bytes();
+  const size_t free_count = array_->get_free_segment_count();
+  for (uint16_t shelf_index = 0; shelf_index < kShelfCount; ++shelf_index) {
+    std::ignore = array_->select_allocation_disks(std::nullopt);
+    EXPECT_EQ(array_->get_max_capacity_bytes(), capacity_bytes);
+    EXPECT_EQ(array_->get_free_segment_count(), free_count);
+    disks_.replace_disk({shelf_index, 2});
+  }
+  EXPECT_GT(array_->get_max_capacity_bytes(), capacity_bytes);
+  EXPECT_GT(array_->get_free_segment_count(), free_count);
+}
+
 TEST_F(StripeWriteTest, InvalidStateAndDescriptorsAreRefused) {
   commit_blocks(1);
   EXPECT_EQ(array_->restore_segment(2, descriptors_[1]).error().code, ErrorCode::kCorruption);
