@@ -8,7 +8,7 @@ A model that had not written the code found it.
 
 **Fix.** A `DeliveredReplies` record removes it. An iSCSI host proves delivery with ExpStatSN, for which it gets a ping. NVMe has no such field, so
 the proof is TCP's acknowledgement and a later command of the association. After a handover, the former owner passes these proofs on in its
-heartbeats. A host's orderly departure removes all its entries.
+heartbeats. An equal command waits up to 5 s for them. A host's orderly departure removes all its entries.
 
 **Tests.** `new_compare_and_write_gets_hardware_error.py`, `AFormerOwnerForwardsTheAcknowledgementOfAStatus` and
 `AnEqualOperationIsARetryOnlyUntilTheCompletionIsDelivered`.

@@ -7,7 +7,8 @@ A model that had not written the code found it.
 **Cause.** Neither NVMe nor iSCSI has a request ID that outlasts a path.
 
 **Fix.** At feature level 4, each write of a stock host to a shared volume gets an entry like [a COMPARE AND
-WRITE](1510-retried-compare-and-write.md). Once another host has overwritten a part of it, an equal write gets a final error and has no effect. No
+WRITE](1510-retried-compare-and-write.md). Once another host has overwritten a part of it, an equal write has no effect. It gets a final error
+unless [further evidence](2250-equal-commands-were-taken-for-retries.md) arrives. No
 node can tell a retry from a new, equal write whose predecessor completed just before a crash. Success without effect would lose the second, and
 applying it repeats the first.
 

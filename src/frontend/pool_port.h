@@ -101,6 +101,8 @@ class PoolPort {
   [[nodiscard]] virtual bool awaits_delivery(const SessionRequestId& id) const = 0;
   // Also after a handover, but not while the pool sends a reply.
   virtual void report_delivery(std::span<const SessionRequestId> ids) = 0;
+  // Instead, if the command has ended without a final status, so that the host will repeat it.
+  virtual void report_abandonment(std::span<const SessionRequestId> ids) = 0;
 
   // Returns null while this controller has no current copy of the pool's state.
   [[nodiscard]] virtual const HostTable* find_hosts() const = 0;

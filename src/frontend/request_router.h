@@ -71,6 +71,9 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
     return state_ != nullptr && state_->get_comparisons().has_request(id);
   }
   void report_delivery(std::span<const SessionRequestId> ids) override;
+  void report_abandonment(std::span<const SessionRequestId> ids) override {
+    if (is_owner()) server_->record_abandonment(ids);
+  }
   [[nodiscard]] uint64_t find_partner_boot_id(CredentialId credential_id,
                                               const std::string& protocol) const override {
     return paths_.find_partner_boot_id(credential_id, protocol);

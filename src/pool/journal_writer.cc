@@ -52,6 +52,7 @@ const char* find_fourth_level_feature(const proto::JournalCommand& command) {
   if (needs_fourth_feature_level(command.host_command().move())) return "moves of version 4";
   if (command.has_applied_comparison()) return "applied comparisons";
   if (command.has_delivered_replies()) return "delivered replies";
+  if (command.has_observed_range()) return "observed ranges";
   if (command.host_command().access().confirm_partner_path().boot_id() != 0) {
     return "the boot IDs of partner paths";
   }

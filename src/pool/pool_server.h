@@ -37,7 +37,7 @@ class PoolServer {
   // Drops the connection's requests that still wait for admission. Each is answered with kCancelled
   // after the call has returned, and is not charged to its volume's limit.
   void cancel_requests(uint64_t connection_id) {
-    write_path_.record_cancellation(connection_id);
+    retries_.record_cancellation(connection_id);
     scheduler_.cancel_requests(connection_id);
   }
   // The committed position or the confirmed check ID has advanced.
@@ -49,7 +49,11 @@ class PoolServer {
     sessions_.update_stock_logins(credential_id, instance_name, login_mask, logout_mask);
   }
   [[nodiscard]] bool try_record_delivery(const proto::DeliveredReplies& replies) {
+    retries_.handle_delivery();
     return sessions_.try_record_delivery(replies);
+  }
+  void record_abandonment(std::span<const SessionRequestId> ids) {
+    retries_.record_abandonment(ids);
   }
 
   // See PersistentReservationHandler.
@@ -92,6 +96,7 @@ class PoolServer {
   MoveQueryHandler move_queries_;
   ComparisonTable comparisons_;
   PersistentReservationHandler persistent_reservations_;
+  RetryGuard retries_;
   ReadPath read_path_;
   WritePath write_path_;
   Scheduler scheduler_;

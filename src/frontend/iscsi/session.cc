@@ -277,7 +277,9 @@ void Session::release_request(bool is_immediate) {
 }
 
 void Session::discard_command(const scsi::Command& command) {
-  tracked_requests_.erase(command.tag);
+  if (const auto entry = tracked_requests_.extract(command.tag)) {
+    connection_.get_portal().port.report_abandonment(entry.mapped());
+  }
   release_request((command.transport_flags & kImmediateCommandFlag) != 0);
 }
 
@@ -291,6 +293,7 @@ void Session::send_response(const scsi::Command& command, const scsi::Response& 
     for (const SessionRequestId& id : entry->second) {
       undelivered_replies_.emplace_back(connection_.get_next_status_number(), id);
     }
+    tracked_requests_.erase(entry);
   }
   discard_command(command);
   if (!status_probe_) {
@@ -348,7 +351,10 @@ void Session::submit_request(uint32_t task_tag, const HostRequest& request, Byte
     return;
   }
   std::optional<LateWriteGuard::Write> write;
-  if (is_block_change(request.opcode)) write = host_.guard.record_write(path_, request);
+  if (is_block_change(request.opcode)) {
+    write = host_.guard.record_write(path_, request);
+    request_other_acknowledgements();
+  }
   if (request.opcode == HostOpcode::kChangePersistentReservation) {
     write = host_.guard.require_confirmation(path_, request);
   }
@@ -433,6 +439,12 @@ void Session::send_ping() {
   ping_count_ = (ping_count_ + 1) % kReservedTag;
   ping_probe_ = {ping_count_, host_.guard.get_time()};
   connection_.send_ping(ping_count_);
+}
+
+void Session::request_other_acknowledgements() const {
+  for (Session* session : host_.sessions) {
+    if (session != this && !session->undelivered_replies_.empty()) session->send_ping();
+  }
 }
 
 void Session::handle_ping_reply(uint32_t transfer_tag) {

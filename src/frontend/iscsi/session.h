@@ -78,6 +78,8 @@ class Session final : private TaskHandler, private scsi::Transport {
                       const scsi::AbortToken& token);
   void request_scan();
   void send_ping();
+  // A write can wait in the pool until the host has acknowledged an equal one. See RetryGuard.
+  void request_other_acknowledgements() const;
   // True if start_request() can send the request to the pool, here or on the partner.
   [[nodiscard]] bool can_start(const HostRequest& request) const;
   void start_request(uint32_t task_tag, const HostRequest& request, RequestPayload payload,

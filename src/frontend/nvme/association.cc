@@ -105,6 +105,15 @@ void Association::close_io_queues() {
 // those that its kernel has received.
 void Association::record_host_activity() {
   inactivity_.record_activity();
+  for (const uint16_t queue_id : tracking_queue_ids_) {
+    if (const auto entry = io_queues_.find(queue_id); entry != io_queues_.end()) {
+      entry->second->connection->confirm_responses();
+    }
+  }
+  report_deliveries();
+}
+
+void Association::report_deliveries() {
   if (tracking_queue_ids_.empty()) return;
   std::vector<SessionRequestId> ids;
   std::erase_if(tracking_queue_ids_, [&](uint16_t queue_id) {
@@ -281,6 +290,9 @@ bool Association::may_write(uint32_t namespace_id) const {
 
 void Association::complete_io_command(Queue& queue, const Command& command, StatusCode status,
                                       ByteSpan data) {
+  if (status != StatusCode::kSuccess && !is_final_error(status)) {
+    subsystem_.port.report_abandonment(queue.connection->take_tracked_requests(command.id));
+  }
   if (status == StatusCode::kAnaInaccessible && admin_.get_ana_state() == AnaState::kNonOptimized) {
     queue.redirected_command_ids.push_back(command.id);
     if (!redirection_timer_->is_pending()) redirection_timer_->start(kRedirectionDelay);
@@ -420,6 +432,7 @@ void Association::handle_tick(Duration interval) {
   inactivity_.add_tick(interval);
   ana_state_age_.add_tick(interval);
   last_queue_age_.add_tick(interval);
+  report_deliveries();  // The host's kernel may have delayed an acknowledgement.
   check_timeouts();
   admin_.retry_delayed_commands();
   host_ ? admin_.report_unidentified_namespaces() : admin_.update_discovery_log();

@@ -134,6 +134,7 @@ class Association {
                       PoolSession::ReplyCallback on_reply);
   // Call at the arrival of each command.
   void record_host_activity();
+  void report_deliveries();
   // Returns the status of a command that needs no request.
   [[nodiscard]] StatusCode check_empty_command(const Command& command) const;
   // False if the namespace's reservation excludes the host.

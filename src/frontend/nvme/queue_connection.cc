@@ -69,11 +69,19 @@ void QueueConnection::send_response(uint16_t command_id, StatusCode status, Byte
   }
 }
 
+std::vector<SessionRequestId> QueueConnection::take_tracked_requests(uint16_t command_id) {
+  auto entry = tracked_requests_.extract(command_id);
+  return entry ? std::move(entry.mapped()) : std::vector<SessionRequestId>();
+}
+
 bool QueueConnection::take_delivered_replies(std::vector<SessionRequestId>& ids) {
   if (!undelivered_replies_.empty()) {
     const size_t unacknowledged_bytes = stream_->find_unacknowledged_bytes().value_or(SIZE_MAX);
     std::erase_if(undelivered_replies_, [&](const auto& reply) {
-      if (response_bytes_ - reply.first < unacknowledged_bytes) return false;
+      if (reply.first > confirmed_response_bytes_ ||
+          response_bytes_ - reply.first < unacknowledged_bytes) {
+        return false;
+      }
       ids.push_back(reply.second);
       return true;
     });

@@ -39,7 +39,12 @@ class QueueConnection final : private StreamHandler {
   void track_request(uint16_t command_id, const SessionRequestId& id) {
     tracked_requests_[command_id].push_back(id);
   }
-  // Moves the requests whose responses TCP has delivered to ids. Returns false if none remains.
+  // Returns the tracked requests of a command that will get no final status.
+  std::vector<SessionRequestId> take_tracked_requests(uint16_t command_id);
+  // The host has used the association after the responses that have been sent so far.
+  void confirm_responses() { confirmed_response_bytes_ = response_bytes_; }
+  // Moves the requests whose confirmed responses TCP has delivered to ids. Returns false if none
+  // remains.
   bool take_delivered_replies(std::vector<SessionRequestId>& ids);
   // In place of send_response(), for a command that a reset has aborted.
   void discard_command() { ++completed_count_; }
@@ -105,6 +110,7 @@ class QueueConnection final : private StreamHandler {
   std::deque<Transfer> waiting_transfers_;  // Their data has not been requested yet.
   std::vector<Transfer> transfers_;
   uint64_t response_bytes_ = 0;  // Counts only a part of what has been sent.
+  uint64_t confirmed_response_bytes_ = 0;
   std::map<uint16_t, std::vector<SessionRequestId>> tracked_requests_;  // By command ID.
   std::vector<std::pair<uint64_t /*response_bytes_*/, SessionRequestId>> undelivered_replies_;
   FusedCommands fused_commands_;

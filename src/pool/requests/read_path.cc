@@ -23,7 +23,8 @@ void ReadPath::handle_read(const RequestContext& context) {
   const uint64_t buffer_size = get_block_range(request).block_count * kBlockSize;
   const auto reply = std::make_shared<ReadReply>(context, buffer_size);
   const auto on_complete = [this, reply](const Status& status) {
-    if (!status && status.error().code == ErrorCode::kUnavailable) {
+    if (!status && status.error().code == ErrorCode::kUnavailable &&
+        retries_.try_record_read(reply->context.request)) {
       handle_read(reply->context);  // With a new reply, because it can see later records.
       return;
     }

@@ -3,7 +3,9 @@
 #include "base/task_set.h"
 #include "pool/encryption/block_cipher.h"
 #include "pool/replication.h"
+#include "pool/requests/admission_result.h"
 #include "pool/requests/reply_queue.h"
+#include "pool/requests/retry_guard.h"
 #include "pool/space/space_reporter.h"
 #include "pool/state/pool_state.h"
 
@@ -13,23 +15,27 @@ namespace pairstore {
 class ReadPath {
  public:
   ReadPath(PoolState& state, Store& store, const BlockCipher& cipher, ReplyQueue& replies,
-           const SpaceReporter& space, const Replication& replication)
+           const SpaceReporter& space, const Replication& replication, RetryGuard& retries)
       : state_(state),
         store_(store),
         ciphers_(cipher.create_copies(1 + store.get_reader_count())),
         replies_(replies),
         space_(space),
-        replication_(replication) {}
+        replication_(replication),
+        retries_(retries) {}
 
   // For kRead, kMapAllocation and kQuery.
-  void execute_request(const RequestContext& context, ByteSpan payload) {
-    if (context.request.opcode == HostOpcode::kRead) {
-      handle_read(context);
-    } else if (context.request.opcode == HostOpcode::kMapAllocation) {
-      handle_map_allocation(context);
-    } else {
+  AdmissionResult execute_request(const RequestContext& context, ByteSpan payload) {
+    if (context.request.opcode == HostOpcode::kQuery) {
       handle_query(context, payload);
+    } else if (!retries_.try_record_read(context.request)) {
+      return AdmissionResult::kFlowMustWait;
+    } else if (context.request.opcode == HostOpcode::kRead) {
+      handle_read(context);
+    } else {
+      handle_map_allocation(context);
     }
+    return AdmissionResult::kAdmitted;
   }
   [[nodiscard]] uint64_t get_volume_used_bytes(VolumeId volume_id) const {
     return store_.get_volume_used_bytes(volume_id);
@@ -53,6 +59,7 @@ class ReadPath {
   ReplyQueue& replies_;
   const SpaceReporter& space_;
   const Replication& replication_;
+  RetryGuard& retries_;
   TaskSet map_tasks_;
 };
 

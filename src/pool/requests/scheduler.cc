@@ -281,10 +281,7 @@ AdmissionResult Scheduler::execute_request(const QueuedRequest& request, const R
     return AdmissionResult::kAdmitted;
   }
   const ByteSpan payload = request.payload.get_bytes();
-  if (!cost.uses_journal) {
-    dependencies_.read_path.execute_request(context, payload);
-    return AdmissionResult::kAdmitted;
-  }
+  if (!cost.uses_journal) return dependencies_.read_path.execute_request(context, payload);
   const uint64_t allocation_bytes = dependencies_.state.get_allocation_bytes();
   const JournalRing& ring = dependencies_.state.get_ring();
   const uint64_t head_offset = ring.get_head().offset;

@@ -35,6 +35,7 @@ WritePath::WritePath(const Dependencies& dependencies)
       replies_(dependencies.replies),
       exports_(dependencies.exports),
       comparisons_(dependencies.comparisons),
+      retries_(dependencies.retries),
       persistent_reservations_(dependencies.persistent_reservations) {}
 
 bool WritePath::try_answer_without_record(const RequestContext& context) {
@@ -107,34 +108,27 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context, Byte
     record_probe("write.waits_for_comparison");
     return AdmissionResult::kFlowMustWait;
   }
-  if (volume && request.opcode == HostOpcode::kCompareAndWrite) {
-    if (const auto result = compare_range(context, **volume, payload)) {
-      return *result;
-    }
-  }
-  std::optional<proto::AppliedComparison> comparison;
-  if (volume && is_tracked(context)) {
-    comparison = describe_comparison(context, **volume, payload);
-    if (try_refuse_retry(context, *comparison, /*is_miscompare=*/false)) {
-      return AdmissionResult::kAdmitted;
-    }
-  }
-  if (request.opcode == HostOpcode::kCompareAndWrite) payload = payload.last(request.length);
   RecordHeader header = make_record_header(
       state_, request, has_write_data(request.opcode) ? RecordType::kWrite : RecordType::kZero);
   header.volume_id = request.volume_id;
   header.volume_offset = request.offset;
   header.length = request.length;
+  std::optional<proto::AppliedComparison> comparison;
+  if (volume && retries_.is_tracked(context)) {
+    comparison = retries_.describe_request(context, header.sequence_number, **volume, payload);
+    if (const auto result = check_retry(context, *comparison)) return *result;
+  }
+  if (volume && request.opcode == HostOpcode::kCompareAndWrite) {
+    if (const auto result = compare_range(context, **volume, payload, comparison)) return *result;
+    payload = payload.last(request.length);
+  }
   const auto space = volume ? space_.try_allocate(header) : forward_error(volume);
   if (!space) {
     refuse_request(context, space.error());
     return AdmissionResult::kAdmitted;
   }
   if (*space != AdmissionResult::kAdmitted) return *space;
-  if (comparison) {
-    append_comparison(*comparison);
-    record_connection(*comparison, context.connection_id);
-  }
+  if (comparison) retries_.append_entry(context, *comparison, /*is_applied=*/true);
   if (access.get_claims().is_new_writer(request.volume_id, request.client_id)) {
     audit_change(context, fmt::format("attach {} by writing", (*volume)->name()));
   }
@@ -144,19 +138,24 @@ AdmissionResult WritePath::try_execute_write(const RequestContext& context, Byte
   Status status = writer_.append_record(header, [&](MutableByteSpan ciphertext) {
     cipher_.encrypt_sectors((*volume)->lineage_id(), request.offset, payload, ciphertext);
   });
+  if (status) retries_.record_write(request);
 
   // 3. Acknowledge the write once its record is in both journals, or in the disk log.
   acknowledge_after_commit(context, std::move(status));
   return AdmissionResult::kAdmitted;
 }
 
-std::optional<AdmissionResult> WritePath::compare_range(const RequestContext& context,
-                                                        const Volume& volume, ByteSpan payload) {
+std::optional<AdmissionResult> WritePath::compare_range(
+    const RequestContext& context, const Volume& volume, ByteSpan payload,
+    const std::optional<proto::AppliedComparison>& comparison) {
+  if (!retries_.try_record_read(context.request) || !has_journal_space(context, payload)) {
+    return AdmissionResult::kPoolMustWait;
+  }
   auto outcome = comparisons_.compare_range(context, volume, payload.first(context.request.length));
   if (!outcome) return AdmissionResult::kFlowMustWait;
   if (*outcome && !**outcome) return std::nullopt;
-  if (*outcome && try_refuse_retry(context, describe_comparison(context, volume, payload),
-                                   /*is_miscompare=*/true)) {
+  if (*outcome && comparison && retries_.may_be_retry(context, *comparison)) {
+    refuse_retry(context, *comparison);
     return AdmissionResult::kAdmitted;
   }
   comparisons_.unlock_range(context);
@@ -166,86 +165,32 @@ std::optional<AdmissionResult> WritePath::compare_range(const RequestContext& co
   return AdmissionResult::kAdmitted;
 }
 
-bool WritePath::is_tracked(const RequestContext& context) const {
-  const HostRequest& request = context.request;
-  return context.is_from_stock_host && is_block_change(request.opcode) &&
-         writer_.has_feature_level(kFourthFeatureLevel) &&
-         (request.opcode == HostOpcode::kCompareAndWrite ||
-          state_.get_access().get_claims().is_shared(request.volume_id));
-}
-
-void WritePath::append_comparison(const proto::AppliedComparison& comparison) {
-  proto::JournalCommand command;
-  *command.mutable_applied_comparison() = comparison;
-  PAIRSTORE_CHECK(writer_.append_command({}, command));
-}
-
-void WritePath::record_connection(const proto::AppliedComparison& comparison,
-                                  uint64_t connection_id) {
-  if (connection_ids_.size() >= pruning_threshold_) {
-    absl::erase_if(connection_ids_, [this](const auto& entry) {
-      return !state_.get_comparisons().has_request(entry.first);
-    });
-    pruning_threshold_ = (2 * connection_ids_.size()) + ComparisonHistory::kMaxCountPerHost;
+std::optional<AdmissionResult> WritePath::check_retry(const RequestContext& context,
+                                                      const proto::AppliedComparison& comparison) {
+  switch (retries_.check_request(context, comparison)) {
+    case RetryGuard::Verdict::kExecute:
+      return std::nullopt;
+    case RetryGuard::Verdict::kWait:
+      return AdmissionResult::kFlowMustWait;
+    case RetryGuard::Verdict::kAcknowledge:
+      retries_.append_entry(context, comparison, /*is_applied=*/false);
+      acknowledge_after_commit(context, {});
+      break;
+    case RetryGuard::Verdict::kRefuse:
+      refuse_retry(context, comparison);
+      break;
   }
-  connection_ids_[SessionRequestId{comparison.client_id(), comparison.sequence_number()}] =
-      connection_id;
+  return AdmissionResult::kAdmitted;
 }
 
-void WritePath::record_cancellation(uint64_t connection_id) {
-  absl::erase_if(connection_ids_,
-                 [connection_id](const auto& entry) { return entry.second == connection_id; });
-}
-
-bool WritePath::may_be_retry(const RequestContext& context,
-                             const proto::AppliedComparison& original) const {
-  const auto entry =
-      connection_ids_.find(SessionRequestId{original.client_id(), original.sequence_number()});
-  if (entry == connection_ids_.end()) return true;
-  // The pool session of an NVMe host is one association. That of an iSCSI host spans its sessions.
-  const bool is_write_of_association = context.request.opcode != HostOpcode::kCompareAndWrite &&
-                                       get_initiator_id(context) == kNvmeInitiatorId &&
-                                       original.client_id() == context.request.client_id;
-  return entry->second != context.connection_id && !is_write_of_association;
-}
-
-bool WritePath::try_refuse_retry(const RequestContext& context, proto::AppliedComparison comparison,
-                                 bool is_miscompare) {
-  const proto::AppliedComparison* original = state_.get_comparisons().find_equal(comparison);
-  if (original == nullptr || (!is_miscompare && !original->is_overwritten())) return false;
-  if (!may_be_retry(context, *original)) return false;
-  // The refusal replaces the original's entry, because its reply can be lost too.
-  comparison.set_is_overwritten(true);
-  append_comparison(comparison);
+void WritePath::refuse_retry(const RequestContext& context,
+                             const proto::AppliedComparison& comparison) {
+  retries_.append_entry(context, comparison, /*is_applied=*/false);
   acknowledge_after_commit(
       context, make_error(ErrorCode::kAlreadyExists,
                           "the host may have missed the reply to an equal request at offset {}, so "
                           "this one may be its retry",
                           comparison.offset()));
-  return true;
-}
-
-proto::AppliedComparison WritePath::describe_comparison(const RequestContext& context,
-                                                        const Volume& volume,
-                                                        ByteSpan payload) const {
-  const HostRequest& request = context.request;
-  // The journal of an encrypted pool must not have a digest of plaintext.
-  Bytes ciphertext(payload.size());
-  if (!payload.empty()) {
-    cipher_.encrypt_sectors(volume.lineage_id(), request.offset, payload, ciphertext);
-  }
-  const Bytes digest = compute_hmac_sha256("compare and write", ciphertext);
-  ByteSpan digest_bytes = digest;
-  proto::AppliedComparison comparison;
-  comparison.set_credential_id(context.credential_id);
-  comparison.set_volume_id(request.volume_id);
-  comparison.set_offset(request.offset);
-  comparison.set_length(request.length);
-  comparison.set_digest(consume_struct<uint64_t>(digest_bytes).value());
-  comparison.set_client_id(request.client_id);
-  comparison.set_sequence_number(
-      make_record_header(state_, request, RecordType::kWrite).sequence_number);
-  return comparison;
 }
 
 AdmissionResult WritePath::try_execute_command(const RequestContext& context, ByteSpan payload) {
@@ -342,9 +287,8 @@ bool WritePath::has_journal_space(const RequestContext& context, ByteSpan payloa
   if (opcode == HostOpcode::kChangePersistentReservation) {
     return writer_.has_space(2 * (payload.size() + PersistentReservationHandler::kMaxSenderSize));
   }
-  if (is_tracked(context)) {
-    constexpr uint64_t kMaxComparisonBytes = kKiB;  // With its result and a boundary.
-    return writer_.has_space(payload.size() + kMaxComparisonBytes);
+  if (retries_.is_tracked(context)) {
+    return writer_.has_space(payload.size() + RetryGuard::kMaxRecordBytes);
   }
   return writer_.has_space(has_write_data(opcode) ? payload.size() : 2 * payload.size(),
                            is_for_deletion(context, payload));

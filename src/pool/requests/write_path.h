@@ -4,6 +4,7 @@
 #include "pool/moves/export_tracker.h"
 #include "pool/requests/comparison_table.h"
 #include "pool/requests/persistent_reservation_handler.h"
+#include "pool/requests/retry_guard.h"
 #include "pool/requests/writer_arbiter.h"
 #include "pool/space/space_account.h"
 
@@ -24,6 +25,7 @@ class WritePath {
     ReplyQueue& replies;
     ExportTracker& exports;
     ComparisonTable& comparisons;
+    RetryGuard& retries;
     PersistentReservationHandler& persistent_reservations;
   };
 
@@ -34,10 +36,9 @@ class WritePath {
   bool try_answer_without_record(const RequestContext& context);
   // For a block change, kCommand or kOpenSession for which try_answer_without_record() has just
   // returned false. A refused request counts as admitted. If the request must wait, the caller
-  // retries after the next checkpoint, lookup of the SpaceAccount or change of the ComparisonTable.
+  // retries after the next checkpoint, lookup of the SpaceAccount or change of the ComparisonTable
+  // or RetryGuard.
   AdmissionResult try_execute(const RequestContext& context, ByteSpan payload);
-  // The host may retry the requests that connection_id has sent so far.
-  void record_cancellation(uint64_t connection_id);
 
   // True for a deletion, and for an administrator's session, which may be about to send one.
   [[nodiscard]] static bool is_for_deletion(const RequestContext& context, ByteSpan payload);
@@ -48,21 +49,13 @@ class WritePath {
   // For the opcodes of is_block_change().
   AdmissionResult try_execute_write(const RequestContext& context, ByteSpan payload);
   // Returns a result unless the range of the kCompareAndWrite has expected_data.
-  std::optional<AdmissionResult> compare_range(const RequestContext& context, const Volume& volume,
-                                               ByteSpan payload);
-  // True if the request gets an entry in the ComparisonHistory when it is applied.
-  [[nodiscard]] bool is_tracked(const RequestContext& context) const;
-  // Refuses a request that may be the retry of an applied one, if repeating that would be visible.
-  bool try_refuse_retry(const RequestContext& context, proto::AppliedComparison comparison,
-                        bool is_miscompare);
-  // False if the host still receives the status of original, so that it has no reason to retry.
-  [[nodiscard]] bool may_be_retry(const RequestContext& context,
-                                  const proto::AppliedComparison& original) const;
-  void record_connection(const proto::AppliedComparison& comparison, uint64_t connection_id);
-  void append_comparison(const proto::AppliedComparison& comparison);
-  [[nodiscard]] proto::AppliedComparison describe_comparison(const RequestContext& context,
-                                                             const Volume& volume,
-                                                             ByteSpan payload) const;
+  std::optional<AdmissionResult> compare_range(
+      const RequestContext& context, const Volume& volume, ByteSpan payload,
+      const std::optional<proto::AppliedComparison>& comparison);
+  // Returns a result unless the RetryGuard lets the request execute.
+  std::optional<AdmissionResult> check_retry(const RequestContext& context,
+                                             const proto::AppliedComparison& comparison);
+  void refuse_retry(const RequestContext& context, const proto::AppliedComparison& comparison);
   AdmissionResult try_execute_command(const RequestContext& context, ByteSpan payload);
   [[nodiscard]] Status check_feature_level(const proto::Command& command) const;
   // Journals the limit that follows from the pool's capacity, so that a replay applies the same.
@@ -88,10 +81,8 @@ class WritePath {
   ReplyQueue& replies_;
   ExportTracker& exports_;
   ComparisonTable& comparisons_;
+  RetryGuard& retries_;
   PersistentReservationHandler& persistent_reservations_;
-  // Of the applied requests in the ComparisonHistory, until their connection cancels its requests.
-  absl::btree_map<SessionRequestId, uint64_t> connection_ids_;
-  size_t pruning_threshold_ = ComparisonHistory::kMaxCountPerHost;  // For connection_ids_.
   uint64_t duplicate_count_ = 0;
 };
 

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <vector>
 
 #include "config/principal.h"
 #include "journal/record.h"
@@ -12,13 +13,29 @@
 
 namespace pairstore {
 
+struct VolumeRange {
+  [[nodiscard]] bool contains(const proto::AppliedComparison& comparison) const {
+    return offset <= comparison.offset() &&
+           comparison.offset() + comparison.length() <= offset + length;
+  }
+
+  VolumeId volume_id;
+  uint64_t offset;
+  uint64_t length;
+};
+
 // The applied requests of stock hosts whose repetition would be visible, until their replies have
 // reached the hosts. A host that misses a reply repeats the command. A compare-and-write then fails
 // its comparison with its own write, and a write to a shared volume can undo another host's.
+// That is visible only if the first application has been observed. See RetryGuard.
 class ComparisonHistory {
  public:
   // The depth of eight queues or sessions. Beyond it, the host's oldest entry is dropped.
   static constexpr size_t kMaxCountPerHost = 1024;
+
+  static SessionRequestId get_request_id(const proto::AppliedComparison& comparison) {
+    return {comparison.client_id(), comparison.sequence_number()};
+  }
 
   void load(const proto::PoolMetadata& metadata);
   void save(proto::PoolMetadata& metadata) const;
@@ -30,11 +47,14 @@ class ComparisonHistory {
   [[nodiscard]] bool has_request(const SessionRequestId& id) const {
     return keys_by_request_.contains(id);
   }
+  [[nodiscard]] std::vector<const proto::AppliedComparison*> list_overlapping(
+      const VolumeRange& range) const;
 
   void add_comparison(const proto::AppliedComparison& comparison);
   // A host that writes a range again has stopped retrying its earlier commands for it.
   // Returns true if it has changed an entry.
   bool record_write(CredentialId credential_id, const RecordHeader& header);
+  void record_observation(const proto::ObservedRange& range);
   void remove_request(const SessionRequestId& id);
   void remove_comparisons(absl::FunctionRef<bool(const proto::AppliedComparison&)> is_obsolete);
 
@@ -43,9 +63,6 @@ class ComparisonHistory {
 
   static Key get_key(const proto::AppliedComparison& comparison) {
     return {comparison.volume_id(), comparison.offset(), comparison.credential_id()};
-  }
-  static SessionRequestId get_request_id(const proto::AppliedComparison& comparison) {
-    return {comparison.client_id(), comparison.sequence_number()};
   }
 
   std::map<Key, proto::AppliedComparison> comparisons_;

@@ -184,6 +184,9 @@ Status PoolState::apply_command(const JournalRecord& record) {
       const proto::Command& host_command = command->host_command();
       const uint64_t digest = host_command.request_digest();
       if (digest != 0 && applied_requests_.contains_digest(digest)) return {};
+      if (host_command.has_create_snapshot() || host_command.has_clone_volume()) {
+        comparisons_.record_observation({});
+      }
       Status status = apply_host_command(host_command, record.header);
       if (status && digest != 0) applied_requests_.add_digest(digest);
       for (const std::string& host_name : list_mapped_hosts(host_command)) {
@@ -217,6 +220,13 @@ Status PoolState::apply_command(const JournalRecord& record) {
         comparisons_.remove_request({command->delivered_replies().client_id(), sequence_number});
       }
       return {};
+    case proto::JournalCommand::kObservedRange: {
+      const VolumeId volume_id = command->observed_range().volume_id();
+      (volume_id == 0 ? pool_barrier_offset_ : volume_barrier_offsets_[volume_id]) =
+          read_barrier_offset_;
+      comparisons_.record_observation(command->observed_range());
+      return {};
+    }
     case proto::JournalCommand::kStockLogins:
       exports_.get_pinned_hosts().set_login_mask(command->stock_logins());
       release_retired_luns(command->stock_logins().host_name());

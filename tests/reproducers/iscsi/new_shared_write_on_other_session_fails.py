@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """Without any fault, a new write to a shared volume gets HARDWARE ERROR.
 
 Promise: databases never see an error.

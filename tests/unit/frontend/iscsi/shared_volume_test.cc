@@ -224,12 +224,110 @@ TEST_F(IscsiSharedVolumeTest, OnlyAnUnacknowledgedWriteIsRefusedAfterAnotherHost
   ASSERT_EQ(write_block(other, 'b'), StatusCode::kGood);
   original->answers_target = false;  // The next status is never acknowledged.
   ASSERT_EQ(write_block(original, 'a'), StatusCode::kGood);
+  ASSERT_EQ(read_block_natively(), 'a');
   ASSERT_EQ(write_block(other, 'b'), StatusCode::kGood);
 
   const Path path = log_in();
   EXPECT_EQ(execute(path, make_write(0, fill_bytes('a'))).sense_code, SenseCode::kInternalFailure);
   EXPECT_EQ(read_block_natively(), 'b');
   EXPECT_EQ(write_block(path, 'a'), StatusCode::kGood);
+}
+
+TEST_F(IscsiSharedVolumeTest, AnEqualWriteOnAnotherSessionWaitsForTheAcknowledgement) {
+  const Path other = log_in_new_host("beta");
+  const std::array paths{log_in(), log_in()};
+  const TimePoint start_time = process_.get_time();
+  for (size_t index = 0; index < 20; ++index) {
+    ASSERT_EQ(write_block(paths.at(index % 2), 'a'), StatusCode::kGood);
+    ASSERT_EQ(execute(other, make_read(0, kBlockSize)).data, fill_bytes('a'));
+    ASSERT_EQ(write_block(other, 'b'), StatusCode::kGood);
+  }
+  EXPECT_LT(process_.get_time() - start_time, milliseconds(500));
+}
+
+// The host's write of 'a' is applied, and its status is never acknowledged.
+class IscsiUnacknowledgedWriteTest : public IscsiSharedVolumeTest {
+ protected:
+  void SetUp() override {
+    const proto::HostRecord other_host = register_host("beta");
+    map_volume("data", other_host);
+    other_login_ = make_login_options(cluster_.get_pool(), other_host);
+    wait_for_mirror();
+    original_ = log_in();
+    original_->answers_target = false;
+    ASSERT_EQ(write_block(original_, 'a'), StatusCode::kGood);
+  }
+  // Returns a session of the other host with the new owner.
+  Path crash_owner_and_overwrite() {
+    cluster_.get_controller(0).kill();
+    wait_for_owner(1);
+    Path other = log_in(1, other_login_);
+    EXPECT_EQ(write_block(other, 'b'), StatusCode::kGood);
+    return other;
+  }
+
+  LoginOptions other_login_;
+  Path original_;
+};
+
+TEST_F(IscsiUnacknowledgedWriteTest, AnEqualWriteIsAppliedIfNobodyHasReadTheFirst) {
+  crash_owner_and_overwrite();
+  EXPECT_EQ(write_block(log_in(1), 'a'), StatusCode::kGood);
+  EXPECT_EQ(read_block_natively(), 'a');
+}
+
+TEST_F(IscsiUnacknowledgedWriteTest, TheNewOwnerKnowsOfAReadBeforeTheCrash) {
+  ASSERT_EQ(read_block_natively(), 'a');
+  crash_owner_and_overwrite();
+  EXPECT_EQ(execute(log_in(1), make_write(0, fill_bytes('a'))).sense_code,
+            SenseCode::kInternalFailure);
+  EXPECT_EQ(read_block_natively(), 'b');
+}
+
+TEST_F(IscsiUnacknowledgedWriteTest, ASnapshotCountsAsARead) {
+  administer([](proto::Command& command) {
+    command.mutable_create_snapshot()->set_name("daily");
+    command.mutable_create_snapshot()->add_volume_names("data");
+  });
+  crash_owner_and_overwrite();
+  EXPECT_EQ(execute(log_in(1), make_write(0, fill_bytes('a'))).sense_code,
+            SenseCode::kInternalFailure);
+}
+
+TEST_F(IscsiUnacknowledgedWriteTest, AnEqualWriteSucceedsIfItIsOverwrittenWhileItWaits) {
+  ASSERT_EQ(read_block_natively(), 'a');
+  const Path other = crash_owner_and_overwrite();
+  const Path path = log_in(1);
+  const uint32_t tag = submit_write(path, 'a');
+  world_.run_for(seconds(1));
+  EXPECT_EQ(read_block_natively(), 'b');
+  ASSERT_EQ(write_block(other, 'c'), StatusCode::kGood);
+  EXPECT_EQ(wait_for_result(path, tag).status, StatusCode::kGood);
+  EXPECT_EQ(read_block_natively(), 'c');
+}
+
+TEST_F(IscsiUnacknowledgedWriteTest, ARetryOfARetryIsNotAppliedAgain) {
+  ASSERT_EQ(read_block_natively(), 'a');
+  const Path second_path = log_in();
+  original_.reset();
+  world_.run_for(seconds(1));
+  second_path->answers_target = false;
+  ASSERT_EQ(write_block(second_path, 'a'), StatusCode::kGood);
+  crash_owner_and_overwrite();
+  EXPECT_EQ(execute(log_in(1), make_write(0, fill_bytes('a'))).sense_code,
+            SenseCode::kInternalFailure);
+}
+
+TEST_F(IscsiUnacknowledgedWriteTest, AnEqualWriteAfterAHandoverWaitsForTheFormerOwnersProof) {
+  ASSERT_EQ(read_block_natively(), 'a');
+  hand_over(0);
+  ASSERT_EQ(write_block(log_in(1, other_login_), 'b'), StatusCode::kGood);
+  const Path path = log_in(1);
+  const uint32_t tag = submit_write(path, 'a');
+  world_.run_for(seconds(1));
+  test_unit(original_);
+  EXPECT_EQ(wait_for_result(path, tag).status, StatusCode::kGood);
+  EXPECT_EQ(read_block_natively(), 'a');
 }
 
 TEST_F(IscsiSharedVolumeTest, AFormerOwnerForwardsTheAcknowledgementOfAStatus) {
