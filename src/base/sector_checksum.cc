@@ -43,10 +43,12 @@ constexpr auto kShiftTables = [] {
 }();
 
 uint32_t compute_sector_xxh3(ByteSpan sector) {
-  return static_cast<uint32_t>(XXH3_64bits(sector.data(), sector.size()));
+  return static_cast<uint32_t>(compute_sector_hash(sector));
 }
 
 }  // namespace
+
+uint64_t compute_sector_hash(ByteSpan sector) { return XXH3_64bits(sector.data(), sector.size()); }
 
 uint32_t append_sector_crc(uint32_t prefix_crc, uint32_t sector_crc) {
   for (const auto& table : kShiftTables) {

@@ -14,6 +14,9 @@ enum class SectorChecksum : uint8_t {
   kXxh3 = 1,  // The low 32 bits of XXH3-64.
 };
 
+// Returns the XXH3-64 of sector, without a seed.
+uint64_t compute_sector_hash(ByteSpan sector);
+
 // Returns the checksum of a prefix followed by one sector, from the checksum of each, without
 // reading either. So one pass over a write yields the checksums of its sectors, its blocks and its
 // record. If both are CRC32Cs, the result is the CRC32C of the concatenation.

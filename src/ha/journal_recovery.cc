@@ -202,12 +202,13 @@ Task<bool> try_skip_damaged_write(const NodeContext& node, const proto::MailboxR
       std::pair(header->epoch, header->lsn) > std::pair(acknowledged.epoch, acknowledged.lsn)) {
     co_return false;
   }
-  // The link of the next header confirms the length and the CRC in this one.
+  // The link of the next header confirms the length and the CRC in this one. No acknowledged record
+  // depends on those of the last one.
   const JournalPosition end = get_record_end(*header, ring.get_head().offset);
   const std::optional<RecordHeader> next = copy.find_header(end.offset);
-  if (!next || !is_successor(*next, end) || !ring.try_append_copy(make_lost_write(*header))) {
-    co_return false;
-  }
+  const bool is_last = header->epoch == acknowledged.epoch && header->lsn == acknowledged.lsn;
+  if (!is_last && (!next || !is_successor(*next, end))) co_return false;
+  if (!ring.try_append_copy(make_lost_write(*header))) co_return false;
   record_probe("recovery.skipped_damaged_write");
   co_await scan_from_head(node.runtime, ring);
   co_return true;
@@ -300,13 +301,22 @@ Task<Result<JournalPosition>> merge_selected_copies(const NodeContext& node,
   if (!has_current_id) {
     co_await search_log_tails(log_disks, std::max(ring.get_head().offset, committed.offset));
   }
-  const Status merged =
-      co_await merge_and_splice_copies(node, record, copies, targets, required_index);
-  if (!merged) co_return forward_error(merged);
+  bool is_journal_current = false;
+  JournalPosition required;
+  while (true) {
+    const Status merged =
+        co_await merge_and_splice_copies(node, record, copies, targets, required_index);
+    if (!merged) co_return forward_error(merged);
+    is_journal_current = has_current_id && has_acknowledged_records(node);
+    required = ring.contains(committed) ? committed : targets[required_index];
+    if (is_journal_current || !ring.contains(required)) break;
+    const bool is_repaired = co_await try_repair_log_tails(node, record, log_disks, required);
+    if (!is_repaired) break;
+    record_probe("recovery.repaired_from_parity");
+  }
   record_adopted_parts(ring, record, start);
 
   if (!ring.contains(log_start)) record_probe("recovery.gap_before_disk_log");
-  const bool is_journal_current = has_current_id && has_acknowledged_records(node);
   if (is_journal_current) {
     const bool is_confirmed = co_await confirm_journal_without_log(node, reservation, record);
     if (is_confirmed) co_return committed;
@@ -320,9 +330,7 @@ Task<Result<JournalPosition>> merge_selected_copies(const NodeContext& node,
     if (!readable) co_return forward_error(readable);
     co_return committed;
   }
-  const bool uses_fallback = fallback && !ring.contains(committed);
-  if (uses_fallback) record_probe("takeover.uses_fallback");
-  const JournalPosition required = uses_fallback ? std::max(*fallback, log_start) : committed;
+  if (fallback && !ring.contains(committed)) record_probe("takeover.uses_fallback");
   if (!ring.contains(required)) co_return required;
   Status complete;
   if (is_journal_current) {

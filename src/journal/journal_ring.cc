@@ -6,9 +6,13 @@
 #include "base/error.h"
 #include "base/sector_checksum.h"
 #include "base/test_hooks.h"
+#include "journal/group_parity.h"
 
 namespace pairstore {
 namespace {
+
+// What a further block of padding leaves for the records that need no admission.
+constexpr uint64_t kMinFreeBytesAfterPadding = 2 * kBlockSize;
 
 // Returns the part of the header at record_offset that prefix_crc covers.
 ChecksummedRange make_prefix_range(uint64_t record_offset, uint32_t prefix_crc) {
@@ -104,10 +108,23 @@ JournalRecord JournalRing::append_record(const RecordHeader& header, ByteSpan pa
 
 void JournalRing::pad_to_block(Epoch epoch, uint64_t durable_offset) {
   if (const uint64_t size = align_up(head_.offset, kBlockSize) - head_.offset) {
-    append_padding(epoch, size, durable_offset);
-    const RecordHeader header = get_header(head_.offset - size);
-    copy_into(get_rest_of_lap(head_.offset - sizeof(header)), view_struct_bytes(header));
+    append_group_end(epoch, size, durable_offset);
   }
+}
+
+void JournalRing::pad_with_parity(Epoch epoch, uint64_t durable_offset, uint64_t begin_offset) {
+  const uint64_t end_offset = align_up(head_.offset + kMinParityPaddingSize, kBlockSize);
+  if (end_offset > align_up(head_.offset, kBlockSize) &&
+      end_offset + kMinFreeBytesAfterPadding > get_offset_limit()) {
+    pad_to_block(epoch, durable_offset);
+    return;
+  }
+  if (const uint64_t size = get_rest_of_lap(head_.offset).size(); size < kMinParityPaddingSize) {
+    append_padding(epoch, size, /*durable_offset=*/0);
+  }
+  const uint64_t padding_offset = head_.offset;
+  append_group_end(epoch, end_offset - padding_offset, durable_offset);
+  store_group_parity(memory_, std::max(begin_offset, tail_.offset), padding_offset, end_offset);
 }
 
 ByteSpan JournalRing::get_contiguous_bytes(uint64_t begin_offset, uint64_t end_offset) const {
@@ -295,6 +312,12 @@ void JournalRing::append_padding(Epoch epoch, uint64_t record_size, uint64_t dur
                .length = static_cast<uint32_t>(record_size - sizeof(RecordHeader)),
                .type = RecordType::kPadding},
               [](MutableByteSpan /*payload*/) {});
+}
+
+void JournalRing::append_group_end(Epoch epoch, uint64_t record_size, uint64_t durable_offset) {
+  append_padding(epoch, record_size, durable_offset);
+  const RecordHeader header = get_header(head_.offset - record_size);
+  copy_into(get_rest_of_lap(head_.offset - sizeof(header)), view_struct_bytes(header));
 }
 
 JournalRecord JournalRing::link_record(RecordHeader header,

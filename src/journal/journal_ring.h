@@ -75,6 +75,9 @@ class JournalRing {
   // ends with a copy of its header, so that one bad sector of a log disk cannot hide the group's
   // end.
   void pad_to_block(Epoch epoch, uint64_t durable_offset = 0);
+  // The same, and the padding also stores the parity of the bytes from begin_offset on. It takes a
+  // further block if the rest of this one is too small, and omits the parity if the ring is full.
+  void pad_with_parity(Epoch epoch, uint64_t durable_offset, uint64_t begin_offset);
 
   // Returns a prefix of the range [begin_offset, end_offset) that does not wrap.
   [[nodiscard]] ByteSpan get_contiguous_bytes(uint64_t begin_offset, uint64_t end_offset) const;
@@ -126,6 +129,7 @@ class JournalRing {
   [[nodiscard]] RecordHeader get_header(uint64_t offset) const;
   [[nodiscard]] JournalRecord make_record(uint64_t offset, const RecordHeader& header) const;
   void append_padding(Epoch epoch, uint64_t record_size, uint64_t durable_offset);
+  void append_group_end(Epoch epoch, uint64_t record_size, uint64_t durable_offset);
   JournalRecord link_record(RecordHeader header,
                             absl::FunctionRef<void(MutableByteSpan)> fill_payload);
 

@@ -28,6 +28,7 @@ DiskLogWriter::DiskLogWriter(Clock& clock, JournalRing& ring, ShelfReservation& 
       reservation_(reservation),
       logger_(std::move(logger)),
       on_progress_(std::move(on_progress)),
+      inherited_offset_(ring.get_head().offset),
       spare_shelf_index_(reservation.get_epoch() % kShelfCount),
       write_latency_(kMinLagCheckInterval),
       shelf_latencies_(kShelfCount, write_latency_),
@@ -52,8 +53,13 @@ void DiskLogWriter::write_group() {
       group_end_offsets_.size() >= kMaxOutstandingGroupCount) {
     return;
   }
-  ring_.pad_to_block(reservation_.get_epoch(),
-                     feature_level_ >= kThirdFeatureLevel ? durable_group_offset_ : 0);
+  const Epoch epoch = reservation_.get_epoch();
+  if (feature_level_ >= kFourthFeatureLevel && ring_.get_head().offset > inherited_offset_) {
+    ring_.pad_with_parity(epoch, durable_group_offset_,
+                          std::max({inherited_offset_, start_offset_, end_offset_}));
+  } else {
+    ring_.pad_to_block(epoch, feature_level_ >= kThirdFeatureLevel ? durable_group_offset_ : 0);
+  }
   end_offset_ = ring_.get_head().offset;
   group_end_offsets_.push_back(end_offset_);
   send_writes_to_all();

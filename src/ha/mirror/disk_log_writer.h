@@ -95,6 +95,7 @@ class DiskLogWriter {
   Callback<> on_progress_;
   FeatureLevel feature_level_ = kFirstFeatureLevel;
   bool is_running_ = false;
+  uint64_t inherited_offset_;  // The mailbox shows where the records before it end.
   uint64_t start_offset_ = 0;
   uint64_t end_offset_ = 0;  // Of the last group.
   uint64_t durable_offset_ = 0;

@@ -214,6 +214,22 @@ bool JournalCopy::has_unreadable_block(uint64_t begin_offset, uint64_t end_offse
   return block != unreadable_block_offsets_.end() && *block < end_offset;
 }
 
+std::optional<ParityDescriptor> JournalCopy::find_parity_descriptor(uint64_t end_offset) const {
+  return decode_parity_descriptor(
+      find_bytes(end_offset - kSectorSize, kSectorSize).value_or(ByteSpan()), end_offset);
+}
+
+Task<bool> JournalCopy::try_repair_group(ParityDescriptor descriptor) {
+  if (descriptor.begin_offset < align_down(ring_->get_tail().offset, kBlockSize)) co_return false;
+  co_await load_bytes(descriptor.begin_offset, descriptor.end_offset, descriptor.end_offset);
+  const std::map<uint64_t, Bytes> sectors = rebuild_wrong_sectors(
+      descriptor, [this](uint64_t offset) { return find_bytes(offset, kSectorSize); });
+  for (const auto& [offset, sector] : sectors) {
+    copy_into(buffer_->get_bytes().subspan(offset % ring_->get_capacity()), sector);
+  }
+  co_return !sectors.empty();
+}
+
 Task<> load_copies(std::span<JournalCopy* const> copies, uint64_t begin_offset,
                    uint64_t end_offset) {
   std::vector<Task<>> loads;

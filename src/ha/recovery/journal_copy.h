@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "ha/node_context.h"
+#include "journal/group_parity.h"
 #include "shelf/client/shelf_reservation.h"
 
 namespace pairstore {
@@ -49,6 +50,11 @@ class JournalCopy {
   [[nodiscard]] std::optional<uint32_t> compute_crc(const RecordHeader& header,
                                                     uint64_t offset) const;
   [[nodiscard]] bool has_unreadable_block(uint64_t begin_offset, uint64_t end_offset) const;
+  // Returns nullopt unless a group with parity ends at end_offset, and its last sector is loaded.
+  [[nodiscard]] std::optional<ParityDescriptor> find_parity_descriptor(uint64_t end_offset) const;
+  // Rebuilds the wrong sectors of a group in memory, and returns true if there were any. Requires a
+  // remote copy.
+  Task<bool> try_repair_group(ParityDescriptor descriptor);
 
  private:
   // Returns the first offset from begin_offset on that is not loaded.

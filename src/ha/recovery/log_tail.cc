@@ -39,14 +39,15 @@ struct LogTail {
   // It may hold just the first blocks of the next record, as after a fence during that write.
   bool may_be_truncated = false;
   bool is_unreadable = false;
-  bool has_flipped_bit = false;          // The next record was written completely.
-  std::set<uint64_t> group_end_offsets;  // Of groups of the last owner.
-  uint64_t durable_offset = 0;           // The highest that one of those groups states.
+  bool has_flipped_bit = false;            // The next record was written completely.
+  std::set<Lsn> group_end_lsns;            // Of groups of the last owner.
+  std::optional<ParityDescriptor> parity;  // The first one that was found.
+  uint64_t durable_offset = 0;             // The highest that one of those groups states.
 };
 
 // What the three log disks hold beyond the chain. The counts omit excluded shelves.
 struct TailSummary {
-  std::set<uint64_t> group_end_offsets;
+  std::set<Lsn> group_end_lsns;
   uint64_t durable_offset = 0;
   std::vector<std::string> absent_shelf_names;  // Their log disks are unreadable or were replaced.
   size_t possible_copy_count = 0;
@@ -111,7 +112,7 @@ Task<LogTail> scan_log_tail(JournalCopy& copy, const TailBounds& bounds) {
   uint64_t end_offset = bounds.head.offset + kMaxDamagedRangeSize;
   for (uint64_t offset = bounds.required.offset;
        offset < std::min(end_offset, bounds.offset_limit) &&
-       tail.group_end_offsets.size() <= kMaxOutstandingGroupCount;
+       tail.group_end_lsns.size() <= kMaxOutstandingGroupCount;
        offset += kRecordAlignment) {
     if (copy.needs_load(offset, offset + sizeof(RecordHeader))) {
       if (copy.may_have_header(offset)) co_await copy.search_headers(offset, end_offset);
@@ -127,8 +128,11 @@ Task<LogTail> scan_log_tail(JournalCopy& copy, const TailBounds& bounds) {
     const uint64_t record_end_offset = get_record_end(*header, offset).offset;
     const uint64_t block_end_offset = align_down(offset, kBlockSize) + kBlockSize;
     tail.may_be_truncated = offset == bounds.head.offset && record_end_offset > block_end_offset;
+    if (!tail.parity && header->type == RecordType::kPadding) {
+      tail.parity = copy.find_parity_descriptor(block_end_offset);
+    }
     if (is_group_end(*header, record_end_offset, bounds)) {
-      tail.group_end_offsets.insert(block_end_offset);  // The same for the padding's trailer.
+      tail.group_end_lsns.insert(header->lsn);  // The same for the padding's trailer.
       tail.durable_offset = std::max(tail.durable_offset, header->get_durable_offset());
     }
   }
@@ -145,6 +149,12 @@ Task<LogTail> scan_log_tail(JournalCopy& copy, const TailBounds& bounds) {
   co_return tail;
 }
 
+Task<bool> try_repair_log_tail(JournalCopy& copy, const TailBounds& bounds) {
+  const LogTail tail = co_await scan_log_tail(copy, bounds);
+  if (!tail.parity) co_return false;
+  co_return co_await copy.try_repair_group(*tail.parity);
+}
+
 Task<TailSummary> scan_log_tails(const NodeContext& node, LogDisks& disks,
                                  const TailBounds& bounds) {
   std::vector<Task<LogTail>> scans;
@@ -152,7 +162,7 @@ Task<TailSummary> scan_log_tails(const NodeContext& node, LogDisks& disks,
   TailSummary summary;
   for (size_t index = 0; index < kShelfCount; ++index) {
     LogTail tail = co_await scans[index];
-    summary.group_end_offsets.merge(tail.group_end_offsets);
+    summary.group_end_lsns.merge(tail.group_end_lsns);
     summary.durable_offset = std::max(summary.durable_offset, tail.durable_offset);
     if (bounds.excluded_shelves[index]) continue;
     const bool is_absent = tail.is_unreadable || !disks[index].is_valid;
@@ -285,6 +295,20 @@ Task<> search_log_tails(LogDisks& disks, uint64_t offset) {
   for (const Task<>& search : searches) co_await search;
 }
 
+Task<bool> try_repair_log_tails(const NodeContext& node, const proto::MailboxRecord& record,
+                                LogDisks& disks, JournalPosition required) {
+  if (get_feature_level(record) < kFourthFeatureLevel) co_return false;
+  const TailBounds bounds = make_tail_bounds(node.replica.get_ring(), record, required);
+  std::vector<Task<bool>> repairs;
+  for (LogDisk& disk : disks) repairs.push_back(try_repair_log_tail(disk.copy, bounds));
+  bool has_changed = false;
+  for (const Task<bool>& repair : repairs) {
+    const bool is_repaired = co_await repair;
+    has_changed = has_changed || is_repaired;
+  }
+  co_return has_changed;
+}
+
 Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord& record,
                             LogDisks& disks, JournalPosition required,
                             PartnerJournal partner_journal, bool may_omit_copies) {
@@ -306,7 +330,7 @@ Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord&
   }
   // The owner ends a group only while fewer than kMaxOutstandingGroupCount others are not durable.
   const bool has_durable_group = tails.durable_offset > bounds.head.offset ||
-                                 tails.group_end_offsets.size() > kMaxOutstandingGroupCount;
+                                 tails.group_end_lsns.size() > kMaxOutstandingGroupCount;
   if (has_durable_group || (may_be_committed && tails.has_flipped_copy) ||
       has_committed_later_record(node, record)) {
     record_probe("recovery.log_damaged");

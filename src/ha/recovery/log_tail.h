@@ -36,6 +36,11 @@ Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord&
                             LogDisks& disks, JournalPosition required,
                             PartnerJournal partner_journal, bool may_omit_copies);
 
+// Repairs each log disk's copy of the group after the head of the replica's ring, and returns true
+// if one has changed. required is as for check_log_tail().
+Task<bool> try_repair_log_tails(const NodeContext& node, const proto::MailboxRecord& record,
+                                LogDisks& disks, JournalPosition required);
+
 // Does most of the search of check_log_tail() before a merge from offset, which then reads nothing
 // beyond the end of the log.
 Task<> search_log_tails(LogDisks& disks, uint64_t offset);

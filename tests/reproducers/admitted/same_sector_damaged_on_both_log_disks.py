@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """If every copy of a journal sector is damaged, that sector fails or the pool waits. Only
 --accept-data-loss rolls back.
 

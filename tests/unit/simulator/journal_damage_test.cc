@@ -236,6 +236,18 @@ TEST_F(JournalDamageTest, StoppedControllersWithDifferentDamagedRecordsRecover) 
   EXPECT_EQ(read_data(), data);
 }
 
+TEST_F(JournalDamageTest, AnAcceptedLossMakesADamagedLastWriteUnreadable) {
+  owner.kill();
+  partner.kill();
+  damage_sector(kOwnerIndex);
+  owner.start();
+  world.run_for(3s);
+  ASSERT_TRUE(world.run_task(cluster.accept_data_loss(kOwnerIndex)));
+  const auto bytes =
+      world.run_task(read_volume(cluster.add_client("reader"), volume_id, 0, data.size()));
+  EXPECT_EQ(bytes ? ErrorCode::kOk : bytes.error().code, ErrorCode::kIoError);
+}
+
 TEST_F(JournalDamageTest, AnAcceptedLossKeepsTheWritesAfterADamagedOne) {
   const Bytes later_data(kBlockSize, std::byte{0x5a});
   ASSERT_TRUE(world.run_task(write_volume(client, volume_id, data.size(), later_data)));

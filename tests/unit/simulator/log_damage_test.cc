@@ -117,7 +117,15 @@ class LoggedPair {
     for (size_t index = 0; index < kControllerCount; ++index) erase_journal(index);
   }
 
+  // Also erases the group's parity sectors, so that this copy alone cannot supply the write.
   void damage_write(const JournalFile& copy, size_t write_index, LogDamage damage) const {
+    const uint64_t offset = copy.ring_offset + first_offset_ + (write_index * kGroupSize);
+    copy.get_file().overwrite_bytes(offset + kBlockSize + kSectorSize,
+                                    Bytes(kBlockSize - (2 * kSectorSize)));
+    damage_record(copy, write_index, damage);
+  }
+
+  void damage_record(const JournalFile& copy, size_t write_index, LogDamage damage) const {
     SimulatedFile& file = copy.get_file();
     const uint64_t offset = copy.ring_offset + first_offset_ + (write_index * kGroupSize);
     const auto flip_bit = [&](uint64_t byte_index) {
@@ -352,6 +360,25 @@ TEST(LogTailTest, CopiesThatAreDamagedAtDifferentOffsetsCompleteEachOther) {
     pair.start_shelves();
     pair.start_alone(0);
     EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
+  }
+}
+
+TEST(LogTailTest, ParityRebuildsASectorThatIsDamagedOnBothDisks) {
+  using enum LogDamage;
+  for (const LogDamage damage : {kPayloadBit, kLsnBit, kHeaderSector, kTornSector, kLastSector}) {
+    SCOPED_TRACE(fmt::format("damage {}", std::to_underlying(damage)));
+    LoggedPair pair;
+    pair.write_and_cut_power();
+    pair.erase_journals();
+    for (const size_t index : pair.holders) {
+      pair.damage_record(pair.get_log(index), 6, damage);
+      pair.damage_record(pair.get_log(index), kLastWriteIndex, damage);
+    }
+    pair.start_shelves();
+    pair.owner.power_on();
+    pair.partner.power_on();
+    EXPECT_EQ(pair.count_readable_writes(), kLoggedWriteCount);
+    EXPECT_EQ(read_newest_record(pair.cluster).data_generation(), 0);
   }
 }
 
