@@ -6,6 +6,7 @@
 #include "ha/recovery/absent_partner.h"
 #include "ha/recovery/missing_commit.h"
 #include "journal/position_encoding.h"
+#include "journal/region_backup.h"
 
 namespace pairstore {
 namespace {
@@ -82,6 +83,10 @@ Task<> Standby::poll_mailbox() {
   const CommitReceipts receipts = list_remote_receipts(node_, get_shelf_states());
   Result<proto::MailboxRecord> record = co_await read_record();
   if (record) record = check_journal_controller(node_, std::move(*record));
+  if (record && !reader_.is_journal_identified()) {
+    if (!backup_status_) backup_status_ = co_await back_up_unidentified_journal();
+    if (!*backup_status_) record = forward_error(*backup_status_);
+  }
   if (!record) {
     readiness_ = mailbox_status_ = forward_error(record);
     if (receiver) receiver->refuse(record.error());
@@ -113,6 +118,19 @@ Task<Result<proto::MailboxRecord>> Standby::read_record() {
     // The merge needs the pool's UUID, which an empty journal gets from a read.
     if (pool_uuid == previous_uuid) co_return record;
   }
+}
+
+// A journal of release 0.1.0 that no record lists is outdated, or holds another installation's
+// writes. A resync or a takeover is about to overwrite it.
+Task<Status> Standby::back_up_unidentified_journal() {
+  const Result<std::string> path = co_await back_up_region(
+      node_.runtime, node_.pool, node_.controller_index, node_.replica.journal);
+  if (!path) co_return forward_error(path);
+  node_.logger.log_warning(
+      "copied an unidentified journal of release 0.1.0 to {}; delete that file unless the journal "
+      "came from another installation",
+      *path);
+  co_return Status();
 }
 
 void Standby::merge_partner_shelf_versions() {

@@ -58,6 +58,7 @@ class Standby {
  private:
   // Reads the record from the shelves that neither controller knows to be rolled back.
   Task<Result<proto::MailboxRecord>> read_record();
+  Task<Status> back_up_unidentified_journal();
   void merge_partner_shelf_versions();
   // True while the partner may know of a rollback of the shelves that record_ is from.
   [[nodiscard]] bool lacks_partner_shelf_versions() const;
@@ -91,6 +92,7 @@ class Standby {
   Status mailbox_status_;
   Status readiness_;
   Status partner_wait_;
+  std::optional<Status> backup_status_;  // Of back_up_unidentified_journal().
   bool may_omit_absent_nodes_ = false;
   std::optional<JournalPosition> scanned_checkpoint_;
   // Why the last attempt to take the pool failed, if repeating it is unlikely to help.

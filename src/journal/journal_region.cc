@@ -11,10 +11,6 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr uint64_t kPrefaultStep = 4 * kMiB;
 
-std::string get_journal_path(const PoolLocator& pool, size_t controller_index) {
-  return pool.get_pair().controllers[controller_index].directory + "/journal";
-}
-
 uint32_t compute_name_crc(const std::string& name) { return compute_crc32c(view_as_bytes(name)); }
 
 // Fails unless the header at the start of the file and that of the pool's region, which may both
@@ -67,6 +63,10 @@ Bytes read_header_block(const std::string& path, uint64_t offset) {
 }
 
 }  // namespace
+
+std::string get_journal_path(const PoolLocator& pool, size_t controller_index) {
+  return pool.get_pair().controllers[controller_index].directory + "/journal";
+}
 
 Status JournalRegion::check_stored_headers(const PoolLocator& pool, size_t controller_index) {
   const std::string path = get_journal_path(pool, controller_index);

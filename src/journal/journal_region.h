@@ -6,6 +6,8 @@
 
 namespace pairstore {
 
+std::string get_journal_path(const PoolLocator& pool, size_t controller_index);
+
 // One pool's part of a controller's journal file: a header block, followed by the ring.
 class JournalRegion {
  public:
@@ -26,6 +28,7 @@ class JournalRegion {
   // Call as the head advances.
   void prefault_ahead_of_head();
 
+  [[nodiscard]] ByteSpan get_bytes() const { return mapping_->get_bytes(); }
   [[nodiscard]] JournalRing& get_ring() { return ring_; }
   [[nodiscard]] const JournalRing& get_ring() const { return ring_; }
   [[nodiscard]] uint64_t get_journal_id() const { return header_.journal_id; }

@@ -66,7 +66,10 @@ Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
       for (size_t index = 0; index < kShelfCount; ++index) {
         shelves_[index]->set_identity(make_shelf_identity(record, index));
       }
-      if (origin == JournalOrigin::kSamePool) assign_missing_journal_pool_uuid(round->states);
+      if (origin == JournalOrigin::kSamePool) {
+        is_journal_identified_ = true;
+        assign_missing_journal_pool_uuid(round->states);
+      }
       co_return record;
     }
     if (round->pending_count == 0) co_return forward_error(quorum);

@@ -20,6 +20,8 @@ class MailboxReader {
   // majority itself, so acting on it is safe only where acting on an older one would be.
   Task<Result<proto::MailboxRecord>> read_record();
 
+  // True once a read has shown that the journal belongs to the pool on the shelves.
+  [[nodiscard]] bool is_journal_identified() const { return is_journal_identified_; }
   // True if the reads show no heartbeat on a shelf majority for longer than timeout.
   [[nodiscard]] bool is_owner_silent(Duration timeout) const;
   // True if, between two reads, the owner in record has sent a heartbeat to a shelf majority.
@@ -61,6 +63,7 @@ class MailboxReader {
   ShelfClients& shelves_;
   ShelfVersions& known_versions_;
   JournalRegion* journal_;
+  bool is_journal_identified_ = false;
   ShelfStates replies_;  // Including those of refused shelves.
   std::array<ShelfView, kShelfCount> views_;
   Condition reply_condition_;
