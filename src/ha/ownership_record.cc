@@ -116,7 +116,7 @@ proto::MailboxRecord make_ownership_record(const proto::MailboxRecord& adopted,
     record.set_data_generation(adopted.data_generation() + 1);
     record.set_data_loss_epoch(owner.epoch);
   }
-  append_served_epoch(adopted, owner.epoch_ends, owner.epoch_id, record);
+  append_served_epoch(adopted, owner, record);
 
   set_disk_log(adopted, owner, record);
   // The former owner may have acknowledged any record up to the head.

@@ -13,6 +13,7 @@ namespace pairstore {
 // What the new owner knows besides the adopted record.
 struct NewOwner {
   std::string name;
+  size_t controller_index = 0;
   Epoch epoch = 0;
   uint64_t epoch_id = 0;  // See proto::ServedEpoch.
   uint64_t journal_id = 0;

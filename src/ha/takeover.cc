@@ -228,6 +228,7 @@ NewOwner describe_new_owner(const NodeContext& node, Epoch epoch,
   const Replica& replica = node.replica;
   const proto::PeerStatus* partner = node.partner.find_standby_status(adopted.epoch());
   NewOwner owner{.name = node.get_name(),
+                 .controller_index = node.controller_index,
                  .epoch = epoch,
                  .epoch_id = node.incarnation,
                  .journal_id = replica.journal.get_journal_id(),
@@ -251,6 +252,7 @@ NewOwner describe_new_owner(const NodeContext& node, Epoch epoch,
 std::optional<CommitReceipt> find_unrecovered_commit(const NodeContext& node, Ownership& ownership,
                                                      const proto::MailboxRecord& adopted) {
   const NewOwner owner{.name = node.get_name(),
+                       .controller_index = node.controller_index,
                        .epoch = ownership.get_epoch(),
                        .epoch_ends = list_epoch_ends(node.replica.get_ring())};
   return find_missing_commit(node, make_ownership_record(adopted, owner),

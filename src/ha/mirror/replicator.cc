@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "ha/recovery/missing_commit.h"
+#include "ha/recovery/served_history.h"
 #include "journal/position_encoding.h"
 
 namespace pairstore {
@@ -417,6 +418,9 @@ void Replicator::update_record(absl::FunctionRef<void(proto::MailboxRecord&)> ch
       record.clear_fallback();
     }
     record.set_required_shelf_mask(callbacks_.get_required_shelf_mask());
+    if (mirror_ && mirror_->is_accepted()) {
+      record_attendance(1 - node_.controller_index, record.takeover_epoch(), record);
+    }
     change(record);
   });
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "ha/recovery/retained_commits.h"
 #include "ha/recovery/served_history.h"
 #include "journal/position_encoding.h"
 #include "protocol/handover_rules.h"
@@ -18,6 +19,12 @@ CommitReceipts list_local_receipts(const NodeContext& node, const proto::Mailbox
     receipt->node_index = static_cast<uint32_t>(node.controller_index);
     receipt->is_only_mirrored = 1;
     receipts.push_back(*receipt);
+  }
+  // A power loss clears the acknowledged position, and can have erased the newest receipt.
+  if (!node.replica.is_indexed && journal.get_acknowledged_position().lsn == 0) {
+    CommitReceipt receipt = find_retained_commit(journal.get_ring(), record);
+    if (receipt.lsn != 0) receipt.node_index = static_cast<uint32_t>(node.controller_index);
+    receipts.push_back(receipt);
   }
   std::erase(receipts, CommitReceipt());
   return receipts;

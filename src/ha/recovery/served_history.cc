@@ -2,15 +2,16 @@
 
 #include <algorithm>
 #include <ranges>
+#include <span>
+#include <utility>
 
-#include "ha/ownership_record.h"
 #include "protocol/feature_level.h"
 
 namespace pairstore {
 namespace {
 
-// Bounds the mailbox record's size.
-constexpr int kMaxServedEpochCount = 32;
+// The list has this many of the newest epochs, and at most one more for each node.
+constexpr int kRecentEpochCount = 32;
 
 const proto::ServedEpoch* find_served_epoch(const proto::MailboxRecord& record, Epoch epoch) {
   for (const proto::ServedEpoch& served : std::views::reverse(record.served_epochs())) {
@@ -19,38 +20,91 @@ const proto::ServedEpoch* find_served_epoch(const proto::MailboxRecord& record, 
   return nullptr;
 }
 
-// Returns an upper bound if epoch is older than all of epoch_ends.
-Lsn find_last_lsn(std::span<const JournalPosition> epoch_ends, Epoch epoch) {
-  if (epoch < epoch_ends.back().epoch) return epoch_ends.back().lsn;
-  const auto end = std::ranges::find(epoch_ends, epoch, &JournalPosition::epoch);
-  return end == epoch_ends.end() ? 0 : end->lsn;
+// Sets an upper bound of last_lsn if the epoch is older than all of epoch_ends.
+void set_epoch_end(std::span<const JournalPosition> epoch_ends, proto::ServedEpoch& served) {
+  JournalPosition end;
+  if (served.epoch() < epoch_ends.back().epoch) end.lsn = epoch_ends.back().lsn;
+  const auto found = std::ranges::find(epoch_ends, served.epoch(), &JournalPosition::epoch);
+  if (found != epoch_ends.end()) end = *found;
+  served.set_last_lsn(end.lsn);
+  served.set_last_offset(end.offset);
+  served.set_last_crc(static_cast<uint32_t>(end.crc));
+}
+
+void reset_attendance(Epoch epoch, proto::MailboxRecord& record) {
+  record.clear_attended_epochs();
+  record.mutable_attended_epochs()->Resize(kControllerCount + kShelfCount, epoch);
+}
+
+void record_adopted_attendance(const proto::MailboxRecord& adopted, const NewOwner& owner,
+                               proto::MailboxRecord& record) {
+  const Epoch epoch = adopted.takeover_epoch();
+  if (record.attended_epochs().empty()) reset_attendance(epoch, record);
+  const bool is_same_owner = adopted.current_owner() == owner.name;
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    const bool was_owner = (index == owner.controller_index) == is_same_owner;
+    if (was_owner || is_in_sync(adopted)) record_attendance(index, epoch, record);
+  }
+  size_t node_index = kControllerCount;
+  for (const proto::RecordVersion& version : adopted.shelf_versions()) {
+    record_attendance(node_index++, std::min(version.epoch(), epoch), record);
+  }
+}
+
+// Keeps the last epoch of each node, which may return at any time with a later record of it.
+void remove_old_epochs(proto::MailboxRecord& record) {
+  auto& epochs = *record.mutable_served_epochs();
+  for (int index = epochs.size() - kRecentEpochCount - 1; index >= 0; --index) {
+    const bool is_needed = std::ranges::any_of(record.attended_epochs(), [&](Epoch attended) {
+      return attended >= epochs[index].epoch() && attended < epochs[index + 1].epoch();
+    });
+    if (!is_needed) epochs.DeleteSubrange(index, 1);
+  }
+}
+
+// True if the receipt is of an epoch that was removed from the list, or that precedes it, and in
+// which its node can have taken part.
+bool is_of_forgotten_epoch(const proto::MailboxRecord& record, const CommitReceipt& receipt) {
+  const auto& epochs = record.served_epochs();
+  const auto& attended_epochs = record.attended_epochs();
+  return receipt.epoch < epochs[std::max(epochs.size() - kRecentEpochCount, 0)].epoch() &&
+         (std::cmp_greater_equal(receipt.node_index, attended_epochs.size()) ||
+          receipt.epoch <= attended_epochs[static_cast<int>(receipt.node_index)]);
 }
 
 }  // namespace
 
-void append_served_epoch(const proto::MailboxRecord& adopted,
-                         std::span<const JournalPosition> epoch_ends, uint64_t epoch_id,
+void append_served_epoch(const proto::MailboxRecord& adopted, const NewOwner& owner,
                          proto::MailboxRecord& record) {
   auto& epochs = *record.mutable_served_epochs();
   if (get_feature_level(adopted) < kFourthFeatureLevel) return;
-  if (record.data_generation() != adopted.data_generation() || epoch_ends.empty()) {
+  if (record.data_generation() != adopted.data_generation() || owner.epoch_ends.empty()) {
     epochs.Clear();
+    reset_attendance(record.takeover_epoch(), record);
   } else {
     if (epochs.empty()) epochs.Add()->set_epoch(adopted.takeover_epoch());
+    const bool is_same_owner = adopted.current_owner() == record.current_owner();
     // An owner journals each record before it sends it, so these records were in both journals.
     epochs.rbegin()->set_are_mirrored_records_committed(
-        is_in_sync(adopted) && !adopted.is_disk_log_complete() &&
-        adopted.current_owner() == record.current_owner());
+        is_in_sync(adopted) && !adopted.is_disk_log_complete() && is_same_owner);
+    // Only a running mirror takes the pool without reading the log disks.
+    epochs.rbegin()->set_are_logged_records_adopted(is_same_owner || !owner.committed);
     // A takeover can also adopt uncommitted records that the previous one did not find.
     for (proto::ServedEpoch& served : epochs) {
-      if (served.epoch() < adopted.checkpoint().epoch()) continue;
-      served.set_last_lsn(find_last_lsn(epoch_ends, served.epoch()));
+      if (served.epoch() >= adopted.checkpoint().epoch()) set_epoch_end(owner.epoch_ends, served);
     }
+    record_adopted_attendance(adopted, owner, record);
   }
   proto::ServedEpoch& current = *epochs.Add();
   current.set_epoch(record.takeover_epoch());
-  current.set_epoch_id(epoch_id);
-  if (epochs.size() > kMaxServedEpochCount) epochs.erase(epochs.begin());
+  current.set_epoch_id(owner.epoch_id);
+  remove_old_epochs(record);
+}
+
+void record_attendance(size_t node_index, Epoch epoch, proto::MailboxRecord& record) {
+  if (std::cmp_greater_equal(node_index, record.attended_epochs_size())) return;
+  const auto index = static_cast<int>(node_index);
+  record.set_attended_epochs(index, std::max(record.attended_epochs(index), epoch));
 }
 
 std::optional<CommitReceipt> make_commit_receipt(const proto::MailboxRecord& record,
@@ -67,8 +121,9 @@ std::optional<CommitReceipt> make_commit_receipt(const proto::MailboxRecord& rec
 
 bool is_commit_missing(const proto::MailboxRecord& record, const CommitReceipt& receipt) {
   const auto& epochs = record.served_epochs();
-  if (receipt.lsn == 0 || epochs.empty() || receipt.epoch < epochs.begin()->epoch()) return false;
+  if (receipt.lsn == 0 || epochs.empty()) return false;
   const proto::ServedEpoch* served = find_served_epoch(record, receipt.epoch);
+  if (served == nullptr && is_of_forgotten_epoch(record, receipt)) return false;
   if (served == nullptr || served->epoch_id() != receipt.epoch_id) {
     return receipt.is_only_mirrored == 0;
   }

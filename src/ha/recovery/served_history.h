@@ -3,19 +3,20 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
+#include "ha/ownership_record.h"
 #include "journal/record.h"
 #include "journal/region_header.h"
 #include "protocol/mailbox.pb.h"
 
 namespace pairstore {
 
-// Sets served_epochs of record, which a takeover has derived from adopted. epoch_ends is the result
-// of list_epoch_ends() for the adopted chain.
-void append_served_epoch(const proto::MailboxRecord& adopted,
-                         std::span<const JournalPosition> epoch_ends, uint64_t epoch_id,
+// Sets served_epochs of record, which a takeover has derived from adopted, and attended_epochs.
+void append_served_epoch(const proto::MailboxRecord& adopted, const NewOwner& owner,
                          proto::MailboxRecord& record);
+
+// Raises the node's element of attended_epochs, if record has one. See CommitReceipt::node_index.
+void record_attendance(size_t node_index, Epoch epoch, proto::MailboxRecord& record);
 
 // Returns nullopt unless record lists the epoch of position.
 std::optional<CommitReceipt> make_commit_receipt(const proto::MailboxRecord& record,

@@ -141,6 +141,52 @@ TEST_P(RestoredNodesTest, ThePartnerHasALaterRecordOfAnEndedEpoch) { check_resto
 TEST_P(RestoredNodesTest, ThePartnerHasAHigherEpoch) { check_restored_nodes(6, 0); }
 TEST_P(RestoredNodesTest, BothHistoriesHaveTheEpoch) { check_restored_nodes(2, 4); }
 
+TEST_P(RestoredNodesTest, ThePartnerReturnsAfterManyTakeovers) { check_restored_nodes(0, 40); }
+TEST_P(RestoredNodesTest, ThePartnerReturnsWithAForgottenEpoch) { check_restored_nodes(4, 40); }
+
+TEST_P(RestoredNodesTest, NodesThatReturnAfterManyTakeoversStopNothing) {
+  const auto restart_repeatedly = [this](size_t count) {
+    for (size_t index = 0; index < count; ++index) restart_owner(0);
+  };
+  cluster.get_shelf(2).kill();
+  cluster.get_controller(1).kill();
+  world.run_for(5s);
+  restart_repeatedly(3);
+  cluster.get_controller(1).start();
+  world.run_for(5s);
+  write_value(2);
+  world.run_for(1s);
+  cluster.get_controller(1).kill();
+  world.run_for(5s);
+  restart_repeatedly(40);
+  EXPECT_LE(read_newest_record(cluster).served_epochs_size(), 34);
+  const Epoch epoch = read_newest_record(cluster).epoch();
+  cluster.get_shelf(2).start();
+  cluster.get_controller(1).start();
+  EXPECT_TRUE(cluster.wait_until_healthy());
+  EXPECT_EQ(read_newest_record(cluster).epoch(), epoch);
+}
+
+TEST_P(RestoredNodesTest, APowerLossHasErasedThePartnersReceipt) {
+  Storage& storage = get_journal_storage(1);
+  const std::string path = cluster.get_pool().get_pair().controllers[1].directory + "/journal";
+  const Bytes old_header = storage.get_file(path).read_bytes(0, kBlockSize);
+  write_value(2);
+  write_value(3);
+  const StorageSnapshot files = storage.take_snapshot();
+  cluster.get_controller(0).kill();
+  cluster.get_controller(1).power_off();
+  storage.restore_snapshot(files);
+  storage.get_file(path).overwrite_bytes(0, old_header);
+  restore_journal(0);
+  for (size_t index = 0; index < kShelfCount; ++index) restore_shelf(index);
+  ASSERT_TRUE(cluster.start_without_partner(0));
+  restart_owner(0);
+  cluster.get_controller(1).power_on();
+  expect_offline_pool(0, cluster.get_controller(1).get_name());
+  expect_recovery_by_command(0);
+}
+
 TEST_P(RestoredNodesTest, OnlyAShelfHasTheCommit) {
   write_value(2);
   world.run_for(1s);
