@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "ha/recovery/missing_commit.h"
+#include "ha/recovery/served_history.h"
 #include "protocol/volume_identity.h"
 
 namespace pairstore {
@@ -91,6 +92,7 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch, bool accept_data_loss) 
     record_.set_feature_level(kThirdFeatureLevel);  // An earlier release would ignore id_offset.
   }
   adopted_version_ = get_record_version(record_);
+  adopted_commit_ = make_shelf_receipt(0, record_);
   if (record_.pool_uuid().empty()) record_.set_pool_uuid(runtime_.generate_uuid().to_bytes());
   if (record_.cluster_uuid().empty()) record_.set_cluster_uuid(pool_.cluster->uuid.to_bytes());
   if (record_.target_uuid().empty()) {
@@ -101,7 +103,9 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch, bool accept_data_loss) 
   for (size_t index = 0; index < kShelfCount; ++index) {
     if (record_.epoch() == 0) record_log_disk_id(index);
     if (const auto& state = reservation_.get_shelf_state(index)) {
-      update_known_versions(journal_.get_shelf_versions(), index, decode_mailbox_record(*state));
+      const proto::MailboxRecord record = decode_mailbox_record(*state);
+      if (is_of_other_history(record, adopted_commit_)) continue;
+      update_known_versions(journal_.get_shelf_versions(), index, record);
     }
   }
   journal_.save_header();
@@ -244,7 +248,8 @@ Status Mailbox::evaluate_reserved_shelf(size_t shelf_index, const proto::ShelfSt
   // A shelf of the adopting majority may have lost its reservation since, in which case this record
   // could have reached a majority unseen.
   if (writes_.confirmed == 0 && held_version > adopted_version_ &&
-      held_version.epoch != reservation_.get_epoch()) {
+      held_version.epoch != reservation_.get_epoch() &&
+      !is_of_other_history(record, adopted_commit_)) {
     record_probe("mailbox.late_newer_record");
     // The next attempt waits for this shelf.
     update_known_versions(journal_.get_shelf_versions(), shelf_index, record);

@@ -87,6 +87,7 @@ class Mailbox {
   proto::MailboxRecord record_;
   std::string encoded_record_;
   std::optional<RecordVersion> adopted_version_;
+  CommitReceipt adopted_commit_;
   bool accepts_data_loss_ = false;
   Broadcast writes_;  // Of record versions.
   Broadcast checks_;

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "config/topology.h"
+#include "ha/recovery/missing_commit.h"
 #include "protocol/frame.h"
 
 namespace pairstore {
@@ -71,6 +72,10 @@ Status check_compatibility(const PoolLocator& pool, const proto::MailboxRecord& 
   return {};
 }
 
+bool is_outvoted_history(const proto::MailboxRecord& record, const ShelfStates& states) {
+  return count_shelves_of_other_history(record, states) >= kShelfMajority;
+}
+
 Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfStates& states,
                                           ShelfVersions known_versions,
                                           const Uuid& journal_pool_uuid) {
@@ -89,8 +94,9 @@ Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfSt
   for (size_t index = 0; index < kShelfCount; ++index) {
     const auto& state = states[index];
     if (!state || !identity.shelf_statuses[index]) continue;
-    members.set(index);
     proto::MailboxRecord record = decode_mailbox_record(*state);
+    if (is_outvoted_history(record, states)) continue;
+    members.set(index);
     held_versions[index] = get_record_version(record);
     update_known_versions(known_versions, index, record);
     if (held_versions[index] > get_record_version(quorum.record)) quorum.record = std::move(record);

@@ -30,8 +30,13 @@ inline bool is_log_disk_valid(const proto::MailboxRecord& record, size_t shelf_i
   return index < record.log_disk_ids_size() && record.log_disk_ids(index) == disk_id;
 }
 
+// True if record lacks a commit of each of the other two shelves, which were therefore not merely
+// rolled back. Its versions then say nothing about their history.
+bool is_outvoted_history(const proto::MailboxRecord& record, const ShelfStates& states);
+
 // Fails with kUnavailable if fewer than two shelves vote. known_versions is what the shelves held
-// before they were asked. A shelf that identify_pool() rejects is ignored.
+// before they were asked. A shelf that identify_pool() rejects, or with an outvoted history, is
+// ignored.
 Result<MailboxQuorum> find_mailbox_quorum(const PoolLocator& pool, const ShelfStates& states,
                                           ShelfVersions known_versions,
                                           const Uuid& journal_pool_uuid = {});

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "ha/recovery/missing_commit.h"
+#include "ha/recovery/served_history.h"
+
 namespace pairstore {
 namespace {
 
@@ -111,10 +114,19 @@ bool MailboxReader::has_seen_heartbeat(const proto::MailboxRecord& record) const
 // majorities differ could each wait forever for the other.
 proto::MailboxRecord MailboxReader::find_newest_record(proto::MailboxRecord newest) const {
   for (const ShelfView& view : views_) {
-    if (view.state && get_record_version(view.record) > get_record_version(newest))
+    if (view.state && get_record_version(view.record) > get_record_version(newest) &&
+        !is_outvoted_history(view.record, replies_)) {
       newest = view.record;
+    }
   }
   return newest;
+}
+
+// The versions of another history would leave the served one without a majority for good.
+bool MailboxReader::is_history_disputed(const proto::MailboxRecord& record) const {
+  return count_shelves_of_other_history(record, replies_) > 0 ||
+         (journal_ != nullptr &&
+          is_of_other_history(record, journal_->get_receipt(ReceiptSlot::kLastCommit)));
 }
 
 void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfState> state) {
@@ -135,7 +147,7 @@ void MailboxReader::handle_reply(size_t shelf_index, std::optional<proto::ShelfS
       if (reply) shelves_[index]->record_state(*reply);
       update_view(index, reply);
     }
-    if (is_trusted && views_[index].state) {
+    if (is_trusted && views_[index].state && !is_history_disputed(views_[index].record)) {
       update_known_versions(known_versions_, index, views_[index].record);
     }
   }

@@ -52,6 +52,7 @@ class MailboxReader {
   [[nodiscard]] proto::MailboxRecord find_newest_record(proto::MailboxRecord newest) const;
   [[nodiscard]] JournalOrigin identify_journal(const ShelfStates& states) const;
   void assign_missing_journal_pool_uuid(const ShelfStates& states);
+  [[nodiscard]] bool is_history_disputed(const proto::MailboxRecord& record) const;
   void handle_reply(size_t shelf_index, std::optional<proto::ShelfState> state);
   void update_view(size_t shelf_index, std::optional<proto::ShelfState> state);
   [[nodiscard]] Uuid get_journal_pool_uuid() const {

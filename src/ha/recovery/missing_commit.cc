@@ -57,7 +57,10 @@ void add_commit_receipts(const NodeContext& node, const proto::MailboxRecord& re
 }
 
 CommitReceipt make_shelf_receipt(size_t shelf_index, const proto::ShelfState& state) {
-  const proto::MailboxRecord record = decode_mailbox_record(state);
+  return make_shelf_receipt(shelf_index, decode_mailbox_record(state));
+}
+
+CommitReceipt make_shelf_receipt(size_t shelf_index, const proto::MailboxRecord& record) {
   // Until an owner has committed a record of its own, committed is the end of what it has adopted.
   const bool is_committed = record.committed().epoch() >= record.takeover_epoch();
   std::optional<CommitReceipt> receipt = make_commit_receipt(
@@ -72,6 +75,13 @@ CommitReceipts list_shelf_receipts(const ShelfStates& shelves) {
     if (const auto& state = shelves[index]) receipts.push_back(make_shelf_receipt(index, *state));
   }
   return receipts;
+}
+
+size_t count_shelves_of_other_history(const proto::MailboxRecord& record,
+                                      const ShelfStates& shelves) {
+  return std::ranges::count_if(list_shelf_receipts(shelves), [&](const CommitReceipt& receipt) {
+    return is_of_other_history(record, receipt);
+  });
 }
 
 CommitReceipts list_remote_receipts(const NodeContext& node, const ShelfStates& shelves) {

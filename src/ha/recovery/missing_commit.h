@@ -18,7 +18,11 @@ void add_commit_receipts(const NodeContext& node, const proto::MailboxRecord& re
                          proto::PeerStatus& status);
 // Returns the receipt in the shelf's mailbox record, or the default one.
 CommitReceipt make_shelf_receipt(size_t shelf_index, const proto::ShelfState& state);
+CommitReceipt make_shelf_receipt(size_t shelf_index, const proto::MailboxRecord& record);
 CommitReceipts list_shelf_receipts(const ShelfStates& shelves);
+// Returns the number of shelves with a commit for which is_of_other_history() holds.
+size_t count_shelves_of_other_history(const proto::MailboxRecord& record,
+                                      const ShelfStates& shelves);
 // Returns the receipts in the partner's last heartbeat and in the records of shelves.
 CommitReceipts list_remote_receipts(const NodeContext& node, const ShelfStates& shelves);
 

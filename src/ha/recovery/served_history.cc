@@ -131,4 +131,8 @@ bool is_commit_missing(const proto::MailboxRecord& record, const CommitReceipt& 
          (receipt.is_only_mirrored == 0 || served->are_mirrored_records_committed());
 }
 
+bool is_of_other_history(const proto::MailboxRecord& record, const CommitReceipt& receipt) {
+  return record.takeover_epoch() >= receipt.epoch && is_commit_missing(record, receipt);
+}
+
 }  // namespace pairstore

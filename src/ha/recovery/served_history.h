@@ -26,4 +26,7 @@ std::optional<CommitReceipt> make_commit_receipt(const proto::MailboxRecord& rec
 // Requires that record is at least as new as any that had a majority when receipt was made.
 bool is_commit_missing(const proto::MailboxRecord& record, const CommitReceipt& receipt);
 
+// True if record shows by itself that it does not descend from the commit, whenever it was written.
+bool is_of_other_history(const proto::MailboxRecord& record, const CommitReceipt& receipt);
+
 }  // namespace pairstore

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """If a shelf returns with a newer history, an operator can keep the history that was served last.
 
 Both controllers and two shelves are restored from a copy, and acknowledge a write. The third shelf

@@ -114,13 +114,34 @@ TEST_P(RestoredJournalTest, TheFormerOwnerStopsARestoredMirror) { check_restored
 
 class RestoredNodesTest : public MissingCommitTest {
  public:
-  void check_restored_nodes(size_t lost_handover_count, size_t restart_count) {
+  void write_after_handovers(size_t lost_handover_count) {
     for (size_t index = 0; index < lost_handover_count; ++index) {
       ASSERT_TRUE(world.run_task(cluster.hand_over(index % kControllerCount)));
       ASSERT_TRUE(cluster.wait_until_healthy());
     }
     write_value(2);
     world.run_for(1s);
+  }
+
+  void check_returning_shelf(size_t lost_handover_count) {
+    write_after_handovers(lost_handover_count);
+    kill_controllers();
+    cluster.get_shelf(2).kill();
+    for (const size_t index : {0, 1}) {
+      restore_journal(index);
+      restore_shelf(index);
+      cluster.get_controller(index).start();
+    }
+    ASSERT_TRUE(cluster.poll_until([&] { return cluster.find_owner() == 0; }));
+    world.run_for(5s);
+    cluster.get_shelf(2).start();
+    expect_offline_pool(0, cluster.get_shelf(2).get_name());
+    EXPECT_EQ(read_stored_record(cluster.get_shelf(2)).epoch(), 1 + lost_handover_count);
+    expect_recovery_by_command(0);
+  }
+
+  void check_restored_nodes(size_t lost_handover_count, size_t restart_count) {
+    write_after_handovers(lost_handover_count);
     kill_controllers();
     restore_journal(0);
     for (size_t index = 0; index < kShelfCount; ++index) restore_shelf(index);
@@ -187,23 +208,8 @@ TEST_P(RestoredNodesTest, APowerLossHasErasedThePartnersReceipt) {
   expect_recovery_by_command(0);
 }
 
-TEST_P(RestoredNodesTest, OnlyAShelfHasTheCommit) {
-  write_value(2);
-  world.run_for(1s);
-  kill_controllers();
-  cluster.get_shelf(2).kill();
-  for (const size_t index : {0, 1}) {
-    restore_journal(index);
-    restore_shelf(index);
-    cluster.get_controller(index).start();
-  }
-  ASSERT_TRUE(cluster.poll_until([&] { return cluster.find_owner() == 0; }));
-  world.run_for(5s);
-  cluster.get_shelf(2).start();
-  expect_offline_pool(0, cluster.get_shelf(2).get_name());
-  EXPECT_EQ(read_stored_record(cluster.get_shelf(2)).epoch(), 1);
-  expect_recovery_by_command(0);
-}
+TEST_P(RestoredNodesTest, OnlyAShelfHasTheCommit) { check_returning_shelf(0); }
+TEST_P(RestoredNodesTest, OnlyAShelfHasAHigherEpoch) { check_returning_shelf(6); }
 
 TEST_P(RestoredNodesTest, OneOldNodeStopsNothing) {
   ASSERT_TRUE(world.run_task(cluster.hand_over(0)));
