@@ -1,14 +1,24 @@
 # The same sector damaged on both log disks
 
-A model that had not written the code found it. After a power loss of every machine, such a write is dropped as a torn tail. It is
-still open.
+A model that had not written the code found it. After a power loss of every machine, such a write was dropped as a torn tail.
+Without `journal.sync`, `--accept-data-loss` also rolled a damaged last write back, where it makes any other unreadable.
 
 **Cause.** An acknowledged record with one damaged sector on both disks equals one whose write was torn there.
 
-**Fix.** None yet, and none was built. Waiting whenever two copies are broken would make ordinary torn writes need
-`--accept-data-loss`. Keeping the record with an unreadable range would fail reads after a real torn write, because the host's
-resend counts as a duplicate. A commit record is exact, and adds a log round trip to each write.
+| Option | Result |
+|---|---|
+| Wait whenever two copies are broken | An ordinary torn write would need `--accept-data-loss`. Not built. |
+| Keep the record with an unreadable range | Reads would fail after an ordinary torn write. Not built. |
+| Acknowledge only after a later group is durable | Adds a log round trip to each write. Not built. |
+| Parity sectors in the group's padding | Chosen. Adopting the rebuilt record is correct whether it was torn or damaged. |
 
-**Test.** `tests/reproducers/admitted/same_sector_damaged_on_both_log_disks.py`, which is expected to fail.
+**Fix.** The padding was undefined, and now holds up to 8 parity sectors: 6 after one write of whole blocks. A 64-bit digest of each
+lane locates the wrong sector and confirms the result. An accepted loss treats the last acknowledged write like the others.
 
-**Cost.** None.
+**Test.** `tests/reproducers/admitted/same_sector_damaged_on_both_log_disks.py`, `GroupParityTest`,
+`ParityRebuildsASectorThatIsDamagedOnBothDisks` and `AnAcceptedLossMakesADamagedLastWriteUnreadable`. The tests of waits for a copy now
+erase the parity too.
+
+**Cost.** The owner reads each logged byte once more. A group with less than 1,088 bytes of padding takes a further block.
+
+**Not fixed.** Damage beyond the parity still equals a torn write: `same_block_damaged_on_both_log_disks.py` is expected to fail.

@@ -16,4 +16,4 @@ general: with the disk log running, a takeover rightly abandons it.
 **Cost.** A store of 40 bytes per commit, and up to 700 bytes in the mailbox record. An owner that could not rule out a revert, and was
 continued with `--from-disk-log`, also stops for mirrored records that it had never acknowledged.
 
-**Not fixed.** A node that returns after 32 takeovers counts as old. A power loss can erase a controller's newest receipt.
+[2760](2760-a-newer-node-counted-as-old.md) covers a node that returns after 32 takeovers, or without its newest receipt.

@@ -18,6 +18,7 @@ WRITE_SIZE = 4096
 FIRST_WRITE_OFFSET = 1 << 20
 SEARCHED_LOG_SIZE = 4 << 20
 VOLUME_OFFSET_POSITION, HEADER_SIZE = 40, 64  # In a journal record.
+BLOCK_SIZE, SECTOR_SIZE = 4096, 512
 
 # No checkpoint covers the writes, and the mailbox's committed position rarely does.
 pytestmark = pytest.mark.settings(
@@ -34,11 +35,15 @@ def find_write_payload(log_path: Path, write_index: int) -> int:
 
 
 def flip_payload_bit(log_path: Path, write_index: int) -> None:
+    """Also erase the parity sectors of the write's group, which would repair the bit."""
     offset = find_write_payload(log_path, write_index)
     assert offset > 0
     with log_path.open("r+b") as file:
         value = os.pread(file.fileno(), 1, offset)[0]
         os.pwrite(file.fileno(), bytes([value ^ 1]), offset)
+        last_block_offset = (offset + WRITE_SIZE) // BLOCK_SIZE * BLOCK_SIZE
+        os.pwrite(file.fileno(), bytes(BLOCK_SIZE - 2 * SECTOR_SIZE),
+                  last_block_offset + SECTOR_SIZE)
 
 
 def write_and_cut_power(pair: IsolatedPair, data: bytes) -> dict[str, Path]:

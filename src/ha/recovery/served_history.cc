@@ -20,12 +20,11 @@ const proto::ServedEpoch* find_served_epoch(const proto::MailboxRecord& record, 
   return nullptr;
 }
 
-// Sets an upper bound of last_lsn if the epoch is older than all of epoch_ends.
+// An epoch that is older than all of epoch_ends keeps the end that an earlier takeover has set.
 void set_epoch_end(std::span<const JournalPosition> epoch_ends, proto::ServedEpoch& served) {
-  JournalPosition end;
-  if (served.epoch() < epoch_ends.back().epoch) end.lsn = epoch_ends.back().lsn;
+  if (served.epoch() < epoch_ends.back().epoch) return;
   const auto found = std::ranges::find(epoch_ends, served.epoch(), &JournalPosition::epoch);
-  if (found != epoch_ends.end()) end = *found;
+  const JournalPosition end = found == epoch_ends.end() ? JournalPosition() : *found;
   served.set_last_lsn(end.lsn);
   served.set_last_offset(end.offset);
   served.set_last_crc(static_cast<uint32_t>(end.crc));

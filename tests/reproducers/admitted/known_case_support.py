@@ -14,7 +14,7 @@ from pathlib import Path
 
 import nbd
 
-from harness.cluster import CONTROLLERS, SHELVES, Cluster
+from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS, Cluster
 from harness.gateway import Gateway
 
 BINARY = Path(os.environ.get("PAIRSTORE_BINARY", "build/pairstore")).resolve()
@@ -154,6 +154,26 @@ def check_acknowledged_write(cluster, expected_data, timeout_seconds=15):
             f"{data[:4]!r}; the acknowledged write was {expected_data[:4]!r}"
         ),
     )
+
+
+def check_write_after_log_damage(length, list_damaged_sectors):
+    """Cut all power after a write of length bytes, and return check_acknowledged_write().
+
+    list_damaged_sectors(disk_index) returns the indexes of the record's sectors to overwrite.
+    """
+    with start_cluster() as cluster:
+        cluster.create_volume(VOLUME)
+        nodes = (*CONTROLLERS, *WATCHDOGS, *SHELVES)
+        write_and_pause_nodes(cluster, b"o" * length, b"n" * length, nodes)
+        cluster.run_dev("kill", *WATCHDOGS, *CONTROLLERS, *SHELVES)
+        for controller in CONTROLLERS:
+            restore_journal(cluster, controller, is_rebooted=True)
+        for disk_index, (path, offset) in enumerate(find_last_write(cluster, length).values()):
+            for index in list_damaged_sectors(disk_index):
+                sector_offset = (offset // SECTOR_SIZE + index) * SECTOR_SIZE
+                overwrite_file_range(path, sector_offset, os.urandom(SECTOR_SIZE))
+        cluster.run_dev("start", *reversed(nodes))
+        return check_acknowledged_write(cluster, b"n" * length)
 
 
 @contextlib.contextmanager

@@ -9,30 +9,11 @@ the pool goes online with the previous data and reports no loss.
 --control damages a different sector on each log disk.
 """
 
-import os
-
-from known_case_support import (BLOCK_SIZE, CONTROLLERS, IS_CONTROL, SECTOR_SIZE, SHELVES, VOLUME,
-                                check_acknowledged_write, find_last_write, overwrite_file_range,
-                                restore_journal, run_script, start_cluster, write_and_pause_nodes)
-
-from harness.cluster import WATCHDOGS
-
-OLD_DATA, NEW_DATA = b"o" * BLOCK_SIZE, b"n" * BLOCK_SIZE
+from known_case_support import BLOCK_SIZE, IS_CONTROL, check_write_after_log_damage, run_script
 
 
-def run_case():
-    with start_cluster() as cluster:
-        cluster.create_volume(VOLUME)
-        nodes = (*CONTROLLERS, *WATCHDOGS, *SHELVES)
-        write_and_pause_nodes(cluster, OLD_DATA, NEW_DATA, nodes)
-        cluster.run_dev("kill", *WATCHDOGS, *CONTROLLERS, *SHELVES)
-        for controller in CONTROLLERS:
-            restore_journal(cluster, controller, is_rebooted=True)
-        for index, (path, offset) in enumerate(find_last_write(cluster, BLOCK_SIZE).values()):
-            sector_index = offset // SECTOR_SIZE + 2 + (2 * index if IS_CONTROL else 0)
-            overwrite_file_range(path, sector_index * SECTOR_SIZE, os.urandom(SECTOR_SIZE))
-        cluster.run_dev("start", *reversed(nodes))
-        return check_acknowledged_write(cluster, NEW_DATA)
+def list_damaged_sectors(disk_index):
+    return [2 + (2 * disk_index if IS_CONTROL else 0)]
 
 
-run_script(run_case, attempt_count=3)
+run_script(lambda: check_write_after_log_damage(BLOCK_SIZE, list_damaged_sectors), attempt_count=3)

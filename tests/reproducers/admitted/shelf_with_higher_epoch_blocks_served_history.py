@@ -27,9 +27,14 @@ def write_and_checkpoint(cluster, data):
     cluster.wait_for_pools(OWNER, journal_used_bytes=0)
 
 
-def wait_for_offline_pool(cluster, timeout_seconds):
+def is_write_reported(pool):
+    """Return True once both controllers report the missing write, so that the owner is final."""
+    return pool["state"] == "offline" and pool["reason"].count("lacks a committed write") == 2
+
+
+def wait_for_report(cluster, timeout_seconds):
     deadline = time.monotonic() + timeout_seconds
-    while (pool := get_pool(cluster))["state"] != "offline" and time.monotonic() < deadline:
+    while not is_write_reported(pool := get_pool(cluster)) and time.monotonic() < deadline:
         time.sleep(0.2)
     return pool
 
@@ -49,11 +54,11 @@ def run_case():
             copy_path(cluster.directory / f"{node}.backup", cluster.directory / node)
         cluster.run_dev("start", *RESTORED_NODES)
         write_and_checkpoint(cluster, SERVED_DATA)
-        owner = get_pool(cluster)["current_owner"]
 
         cluster.run_dev("start", SHELVES[2])
-        if wait_for_offline_pool(cluster, 15)["state"] != "offline":
-            return True, "the pool stays online beside a shelf with a newer write"
+        if not is_write_reported(pool := wait_for_report(cluster, 15)):
+            return True, f"the newer write is not reported: {pool['state']} {pool['reason']}"
+        owner = pool["current_owner"]
         # "Two histories" in docs/runbook.md.
         cluster.run_dev("down")
         if "--empty-shelf" in sys.argv:

@@ -37,11 +37,13 @@ void expect_no_violation(const std::function<void(Scenario&, size_t)>& inject_fa
 TEST(MutationTest, PowerLossLosesWritesWithoutTheDiskLogWait) {
   const auto run_power_loss = [](Mutation mutation) {
     Scenario scenario(make_synced_profile(0), mutation);
+    scenario.set_checkpoints_blocked(true);  // A checkpoint would save the writes.
     scenario.set_shelf_conditions(
         {.write_failure_probability = 1, .failing_path_substring = "log"});
     scenario.run_burst(20ms);
     scenario.set_shelf_conditions({});
     cut_all_power(scenario);
+    scenario.set_checkpoints_blocked(false);
     return scenario.finish_run().violation.value_or("");
   };
   EXPECT_EQ(run_power_loss(kNoMutation), "");
@@ -171,6 +173,7 @@ TEST(PowerLossTest, AStaleMirrorNeedsNoOperator) {
     scenario.partner.power_on();
     EXPECT_TRUE(
         scenario.cluster.poll_until([&] { return scenario.cluster.find_owner() == 1; }, 15s));
+    scenario.set_checkpoints_blocked(false);  // The final requests can need journal space.
   });
 }
 
