@@ -21,7 +21,7 @@ BLOCK_SIZE = 4096
 OWNERSHIP_PAGE_KIND = 4
 VOLUME_SIZE = 112 * MIB
 WRITE_SIZE = 256 * KIB
-METADATA_COLUMN_COUNT = 3
+METADATA_COLUMN_COUNTS = (3, 4)  # From feature level 4, and before.
 
 
 def find_ownership_rows(cluster):
@@ -36,7 +36,8 @@ def find_ownership_rows(cluster):
             for index in range(struct.unpack_from("<I", image, start + 28)[0]):
                 kind = struct.unpack_from("<I", image, start + 36 + 20 * index)[0]
                 if kind == OWNERSHIP_PAGE_KIND:
-                    offsets.add(start + (index + 1) // METADATA_COLUMN_COUNT * BLOCK_SIZE)
+                    offsets.update(start + (index + 1) // count * BLOCK_SIZE
+                                   for count in METADATA_COLUMN_COUNTS)
     if not offsets:
         raise SetupError("no stripe header lists an ownership page")
     return offsets
