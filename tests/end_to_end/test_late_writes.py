@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import time
 
 import nbd
 import pytest
@@ -15,6 +16,7 @@ from harness.threads import freeze_process
 from harness.waiting import wait_until
 
 LATE_BLOCK = b"L" * BLOCK_SIZE
+RETRY_DELAY_SECONDS = 0.6  # A lower bound: an earlier write does not count as a retry.
 
 
 def start_delayed_write(proxy, gateway):
@@ -129,3 +131,40 @@ def test_killed_gateway_does_not_write_after_a_reader_has_started_on_its_socket(
         with Gateway(host, ["data"], "--read-only", socket_path=first.socket_path) as reader:
             deliver_delayed_write(proxy)
             assert reader.connect("data").pread(BLOCK_SIZE, 0) == b"a" * BLOCK_SIZE
+
+
+def wait_for_reply(handle, cookie):
+    while not handle.aio_command_completed(cookie):
+        handle.poll(-1)
+
+
+@pytest.mark.parametrize("fault", ["paused", "delayed"])
+def test_write_that_is_retried_on_a_second_gateway_does_not_land_late(cluster, fault):
+    cluster.create_volume("data")
+    with (ControllerProxy(cluster) as proxy, Gateway(proxy.view, ["data"]) as first,
+          Gateway(cluster, ["data"]) as second):
+        second_handle = second.connect("data")
+        second_handle.pwrite(b"a" * BLOCK_SIZE, 0)  # Its attach thus precedes the fault.
+        handle = first.connect("data")
+        handle.pwrite(b"a" * BLOCK_SIZE, 0)
+        if fault == "paused":
+            freeze_process(first.process)
+        else:
+            proxy.hold_write(LATE_BLOCK[:512])
+        buffer = nbd.Buffer.from_bytearray(bytearray(LATE_BLOCK))
+        retried_cookie, other_cookie = (handle.aio_pwrite(buffer, offset)
+                                        for offset in (0, BLOCK_SIZE))
+        if fault == "delayed":
+            assert proxy.is_holding_write.wait(COMMAND_TIMEOUT_SECONDS)
+        time.sleep(RETRY_DELAY_SECONDS)
+        second_handle.pwrite(LATE_BLOCK, 0)
+        second_handle.pwrite(b"b" * BLOCK_SIZE, 0)
+        if fault == "paused":
+            first.process.send_signal(signal.SIGCONT)
+        else:
+            deliver_delayed_write(proxy)
+        # A paused gateway cannot tell whether the write preceded the retry.
+        with pytest.raises(nbd.Error) if fault == "paused" else contextlib.nullcontext():
+            wait_for_reply(handle, retried_cookie)
+        wait_for_reply(handle, other_cookie)
+        assert handle.pread(2 * BLOCK_SIZE, 0) == b"b" * BLOCK_SIZE + LATE_BLOCK

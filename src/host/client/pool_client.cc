@@ -76,9 +76,9 @@ class SessionClient final : public PoolClient {
         [volume_id](const Operation& operation) { return operation.volume_id == volume_id; });
   }
 
-  void cancel_writes(RequesterId requester_id) override {
-    dispatcher_.cancel_operations([requester_id](const Operation& operation) {
-      return operation.requester_id == requester_id;
+  void cancel_writes(const RequesterIdSet& requester_ids) override {
+    dispatcher_.cancel_operations([&requester_ids](const Operation& operation) {
+      return requester_ids.contains(operation.requester_id);
     });
   }
 

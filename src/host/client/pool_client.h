@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <memory>
 #include <optional>
 #include <string>
@@ -16,6 +18,7 @@ struct DispatcherGroup;
 
 // Identifies the writes and zeroes that cancel_writes() cancels together. Null for none.
 using RequesterId = const void*;
+using RequesterIdSet = absl::flat_hash_set<RequesterId>;
 
 struct PoolClientOptions {
   // Stable across restarts of this client. If it is not empty, the client fences every earlier
@@ -88,8 +91,8 @@ class PoolClient {
       write(volume_id, offset, data, std::move(on_complete));
     }
   }
-  // Like cancel_requests(), for the writes and zeroes of requester_id.
-  virtual void cancel_writes(RequesterId /*requester_id*/) {}
+  // Like cancel_requests(), for the writes and zeroes of requester_ids.
+  virtual void cancel_writes(const RequesterIdSet& /*requester_ids*/) {}
   // on_resumption runs when the writes of this client continue after a suspension, an expiry or a
   // move, before any is issued. Another client may have written until then, so it must cancel the
   // writes that their requesters no longer await. A later attach suspends the remaining ones again.

@@ -57,11 +57,11 @@ class VolumeClient final : public MoveFollowingClient {
     location_.client->cancel_requests(location_.volume_id);
   }
 
-  void cancel_writes(RequesterId requester_id) override {
+  void cancel_writes(const RequesterIdSet& requester_ids) override {
     for (Request& request : requests_) {
-      request.is_cancelled |= request.operation.requester_id == requester_id;
+      request.is_cancelled |= requester_ids.contains(request.operation.requester_id);
     }
-    location_.client->cancel_writes(requester_id);
+    location_.client->cancel_writes(requester_ids);
   }
 
   // Requires that no other volume's client with a handler shares pools_.

@@ -4,14 +4,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <optional>
-
 #include "protocol/writer_identity.h"
 
 namespace pairstore {
-namespace {
 
-// Returns nullopt unless the directory exists and belongs to this user.
 std::optional<std::filesystem::path> create_index_directory() {
   const std::string path = fmt::format("/dev/shm/pairstore-clients-{}", geteuid());
   mkdir(path.c_str(), S_IRWXU);
@@ -22,8 +18,6 @@ std::optional<std::filesystem::path> create_index_directory() {
   }
   return path;
 }
-
-}  // namespace
 
 void set_client_file_indexed(const std::filesystem::path& path, bool is_indexed) {
   std::error_code error;

@@ -3,9 +3,13 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 namespace pairstore {
+
+// Returns nullopt unless the directory exists and belongs to this user.
+std::optional<std::filesystem::path> create_index_directory();
 
 // Adds path to the index, or removes it.
 void set_client_file_indexed(const std::filesystem::path& path, bool is_indexed);

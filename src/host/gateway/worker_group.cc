@@ -3,8 +3,11 @@
 #include <deque>
 #include <thread>
 
+#include "base/logger.h"
 #include "base/remote_task_runner.h"
+#include "host/gateway/peer_write_files.h"
 #include "host/nbd/transmission_server.h"
+#include "protocol/volume_identity.h"
 #include "runtime/linux/core_count.h"
 
 namespace pairstore {
@@ -98,6 +101,16 @@ class Worker final : public nbd::ConnectionServer {
       exports.push_back(
           make_export(clients_.emplace_back(*runtime_, *volume.pool.cluster, options), volume));
       pool_clients_.emplace_back(volume.pool.get_pool().name, exports.back().client);
+      // A pool of release 0.1.0 reports no identity, and suspends no session.
+      if (volume.is_read_only || volume.identity.uuid().empty()) continue;
+      if (auto peers = open_peer_write_files(*runtime_, identity.writer.boot_id,
+                                             format_volume_uuid(volume.identity))) {
+        exports.back().peer_writes = std::move(*peers);
+      } else {
+        Logger("nbd").log_warning(
+            "a write to '{}' that is retried on another gateway can land late: {}", volume.name,
+            peers.error().message);
+      }
     }
     return exports;
   }
@@ -166,6 +179,7 @@ NbdExport make_export(ClusterClient& client, const VolumeDescription& volume) {
 Result<std::unique_ptr<nbd::ConnectionServer>> start_worker_group(
     UringRuntime& listener_runtime, std::span<const VolumeDescription> volumes,
     const GatewayIdentity& identity, NbdLimits limits, std::vector<MetricSource>& metric_sources) {
+  remove_stale_peer_write_files();
   // Half of the cores are left to the NBD clients.
   const size_t worker_count =
       std::min(volumes.size(), std::clamp<size_t>(count_available_cores() / 2, 1, kMaxWorkerCount));

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <string>
 
 #include "host/client/pool_client.h"
+#include "host/nbd/peer_writes.h"
 
 namespace pairstore {
 
@@ -15,6 +17,7 @@ struct NbdExport {
   // Optional, for a client that learns of a resize outside NBD. An open connection may address this
   // many bytes, if that is more than its handshake reported. Any thread may raise the value.
   const std::atomic<uint64_t>* current_size_bytes = nullptr;
+  std::shared_ptr<nbd::PeerWrites> peer_writes = nullptr;  // Optional. See nbd::RetryFilter.
 };
 
 // Fails with kNotFound if the volume no longer exists for this host.

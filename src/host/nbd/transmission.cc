@@ -50,12 +50,15 @@ uint64_t Transmission::Request::compute_digest() const {
 
 Transmission::Transmission(Clock& clock, std::unique_ptr<Stream> stream, const NbdExport& volume,
                            NegotiatedExport negotiated, Admission& admission,
+                           RetryFilter& retry_filter, TimePoint input_time,
                            Callback<> on_write_start)
     : clock_(clock),
       stream_(std::move(stream)),
       volume_(volume),
       negotiated_(std::move(negotiated)),
       admission_(admission),
+      retry_filter_(retry_filter),
+      input_times_(input_time),
       on_write_start_(std::move(on_write_start)),
       stop_condition_(clock) {
   stream_->set_handler(*this);
@@ -137,6 +140,11 @@ void Transmission::end_write_activity() {
   std::ignore = negotiated_.record_write_activity(std::nullopt);  // The old record is safe.
 }
 
+TimePoint Transmission::get_input_time() const {
+  if (!held_writes_.empty()) return held_writes_.front()->earliest_send_time;
+  return state_ == State::kStopped ? TimePoint::max() : input_times_.get_input_time();
+}
+
 void Transmission::handle_other_connection() {
   shares_export_ = true;
   close_if_abandoned();
@@ -152,7 +160,7 @@ void Transmission::handle_write_resumption() {
 void Transmission::cancel_writes() {
   const Status status = make_error(ErrorCode::kCancelled, "the client has disconnected");
   for (const auto& request : std::exchange(held_writes_, {})) finish_request(*request, status);
-  volume_.client->cancel_writes(this);
+  retry_filter_.cancel_writes(this);
 }
 
 void Transmission::shut_down() {
@@ -248,6 +256,7 @@ bool Transmission::can_admit_request() const {
 
 Task<> Transmission::wait_for_admission() {
   state_ = State::kAwaitingAdmission;
+  input_times_.record_pause();
   stream_->set_reading_paused(true);
   while (!can_admit_request()) {
     co_await admission_.get_condition().wait();
@@ -263,6 +272,7 @@ void Transmission::admit_request() {
   // NOLINTNEXTLINE(modernize-avoid-c-arrays)
   request.buffer = std::make_unique_for_overwrite<std::byte[]>(request.buffer_size);
   request_bytes_ += request.get_memory_size();
+  input_times_.add_request(request.get_memory_size());
   received_payload_size_ = 0;
   const bool has_payload =
       request.header.command.get() == Command::kWrite && request.header.length.get() > 0;
@@ -300,6 +310,8 @@ void Transmission::submit_request(std::unique_ptr<Request> request) {
   }
   if (command != Command::kRead && request->write_number == 0) {
     request->write_number = write_replies_.add_write();
+    request->earliest_send_time = input_times_.get_input_time();
+    request->receive_time = clock_.get_time();
   }
   if (command != Command::kRead && !is_attached_) {
     held_writes_.push_back(std::move(request));
@@ -309,6 +321,8 @@ void Transmission::submit_request(std::unique_ptr<Request> request) {
   const uint64_t offset = request->header.offset.get();
   const uint32_t length = request->header.length.get();
   const MutableByteSpan buffer(request->buffer.get(), request->buffer_size);
+  const TimePoint earliest_send_time = request->earliest_send_time;
+  const TimePoint receive_time = request->receive_time;
   Callback<Status> on_complete = [this, request = std::move(request)](const Status& status) {
     const bool is_read = request->header.command.get() == Command::kRead;
     finish_request(*request, status, {request->buffer.get(), is_read ? request->buffer_size : 0});
@@ -316,8 +330,13 @@ void Transmission::submit_request(std::unique_ptr<Request> request) {
   if (command == Command::kRead) {
     volume_.client->read(volume_.volume_id, offset, buffer, std::move(on_complete));
   } else {
-    volume_.client->write_for_requester(this, volume_.volume_id, offset, length, buffer,
-                                        std::move(on_complete));
+    retry_filter_.submit_write({.requester_id = this,
+                                .offset = offset,
+                                .length = length,
+                                .data = buffer,
+                                .earliest_send_time = earliest_send_time,
+                                .receive_time = receive_time,
+                                .on_complete = std::move(on_complete)});
   }
 }
 
@@ -327,6 +346,7 @@ Task<> Transmission::attach_before_writes() {
   const Status status =
       co_await volume_.client->attach_volume(volume_.volume_id, /*is_forced=*/false);
   is_attached_ = status.has_value();
+  retry_filter_.handle_resumption();  // The session may be newer than a peer's attach.
   for (auto& request : std::exchange(held_writes_, {})) {
     request->validation = status;
     submit_request(std::move(request));

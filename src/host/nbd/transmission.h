@@ -3,8 +3,10 @@
 #include <memory>
 
 #include "host/nbd/admission.h"
+#include "host/nbd/input_time_tracker.h"
 #include "host/nbd/nbd_protocol.h"
 #include "host/nbd/negotiation.h"
+#include "host/nbd/retry_filter.h"
 #include "host/nbd/write_reply_tracker.h"
 
 namespace pairstore::nbd {
@@ -15,9 +17,11 @@ inline constexpr Duration kReplyPollInterval = std::chrono::milliseconds(20);
 // The transmission phase of one connection: passes its requests to the pool client.
 class Transmission final : private StreamHandler {
  public:
-  // stream is paused. on_write_start runs before a write that follows an interval without any.
+  // stream is paused, and has no request from before input_time. on_write_start runs before a write
+  // that follows an interval without any.
   Transmission(Clock& clock, std::unique_ptr<Stream> stream, const NbdExport& volume,
-               NegotiatedExport negotiated, Admission& admission, Callback<> on_write_start);
+               NegotiatedExport negotiated, Admission& admission, RetryFilter& retry_filter,
+               TimePoint input_time, Callback<> on_write_start);
 
   // Ends once the connection has closed and the pool has answered all of its requests. Returns an
   // error if the client violated the protocol. Returns kCancelled if shut_down() has disconnected
@@ -34,6 +38,11 @@ class Transmission final : private StreamHandler {
   // See WriteReplyTracker.
   void set_write_barrier() { write_replies_.set_barrier(); }
   bool confirm_write_barrier();
+  // See InputTimeTracker. The result of get_input_time() also covers the writes that are held.
+  void advance_input_time(TimePoint time) {
+    input_times_.advance_time(time, state_ == State::kAwaitingAdmission);
+  }
+  [[nodiscard]] TimePoint get_input_time() const;
   // Ends the write activity if the client has read the replies to all writes.
   void confirm_idle_client();
   [[nodiscard]] uint64_t get_connection_id() const { return negotiated_.connection_id; }
@@ -61,6 +70,8 @@ class Transmission final : private StreamHandler {
     size_t buffer_size = 0;               // 0 if the request is invalid: its payload is discarded.
     std::unique_ptr<std::byte[]> buffer;  // NOLINT(modernize-avoid-c-arrays): not initialized.
     uint64_t write_number = 0;            // From write_replies_, once a write has been submitted.
+    TimePoint earliest_send_time{};       // See RetryFilter::Write.
+    TimePoint receive_time{};
 
     [[nodiscard]] uint64_t get_memory_size() const;
     [[nodiscard]] uint64_t compute_digest() const;
@@ -88,6 +99,8 @@ class Transmission final : private StreamHandler {
   const NbdExport& volume_;
   NegotiatedExport negotiated_;
   Admission& admission_;
+  RetryFilter& retry_filter_;
+  InputTimeTracker input_times_;
   Callback<> on_write_start_;
   TimePoint next_write_start_time_;  // The earliest time of the next call of on_write_start_.
   State state_ = State::kReadingHeader;

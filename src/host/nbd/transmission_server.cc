@@ -2,18 +2,53 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "base/logger.h"
 
 namespace pairstore::nbd {
 namespace {
 
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(1);
+constexpr Duration kProgressInterval = kMinRetryDelay / 5;
 
 }  // namespace
 
+TransmissionServer::TransmissionServer(Clock& clock, std::vector<NbdExport> exports,
+                                       const NbdLimits& limits)
+    : clock_(clock),
+      exports_(std::move(exports)),
+      retry_filters_(exports_.begin(), exports_.end()),
+      admission_(clock, limits, exports_.size()),
+      disconnect_condition_(clock),
+      input_time_(clock.get_time()),
+      last_tick_time_(input_time_) {}
+
+void TransmissionServer::publish_progress() {
+  const TimePoint previous_time = std::exchange(last_tick_time_, clock_.get_time());
+  // After a pause of the process, its timers can run before it has read its sockets.
+  if (last_tick_time_ - previous_time > 2 * kProgressInterval) return;
+  input_time_ = previous_time;
+  std::vector<TimePoint> input_times(exports_.size(), input_time_);
+  for (Transmission* transmission : transmissions_) {
+    transmission->advance_input_time(input_time_);
+    TimePoint& time = input_times[transmission->get_export_index()];
+    time = std::min(time, transmission->get_input_time());
+  }
+  for (size_t index = 0; index < exports_.size(); ++index) {
+    retry_filters_[index].publish_progress(input_times[index]);
+  }
+}
+
 void TransmissionServer::open_sessions() {
   for (const NbdExport& volume : exports_) {
+    if (volume.peer_writes && !progress_timer_) {
+      progress_timer_.emplace(clock_, kProgressInterval, [this] { publish_progress(); });
+    }
     volume.client->set_resumption_handler([this, &volume] {
+      for (size_t index = 0; index < exports_.size(); ++index) {
+        if (exports_[index].client == volume.client) retry_filters_[index].handle_resumption();
+      }
       for (Transmission* transmission : transmissions_) {
         if (exports_[transmission->get_export_index()].client == volume.client) {
           transmission->handle_write_resumption();
@@ -41,7 +76,8 @@ Task<Status> TransmissionServer::serve_connection(std::unique_ptr<Stream> stream
     }
   };
   Transmission transmission(clock_, std::move(stream), exports_[negotiated.export_index],
-                            negotiated, admission_, confirm_idle_clients);
+                            negotiated, admission_, retry_filters_[negotiated.export_index],
+                            input_time_, confirm_idle_clients);
   if (is_export_shared) transmission.handle_other_connection();
   const auto entry = transmissions_.insert(transmissions_.end(), &transmission);
   const absl::Cleanup remove_entry = [this, entry] {

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A read returns the latest acknowledged write.
 
 Case: a client has connections to two gateways, as with dm-multipath. Gateway 1 is paused. The

@@ -408,7 +408,7 @@ TEST_F(PoolClientTest, CloseCancelsRequestsThatOutlastItsTimeout) {
 TEST_F(PoolClientTest, WritesThatTheResumptionHandlerCancelsAreNotReissued) {
   open_session();
   const int departed_requester = 0;
-  client_->set_resumption_handler([&] { client_->cancel_writes(&departed_requester); });
+  client_->set_resumption_handler([&] { client_->cancel_writes({&departed_requester}); });
   client_->write_for_requester(&departed_requester, 1, 0, kSectorSize, view_as_bytes(sector_),
                                make_result_recorder());
   start_write(kSectorSize);

@@ -27,7 +27,7 @@ class ScriptedPoolClient final : public PoolClient {
   void zero(VolumeId, uint64_t, uint64_t, Callback<Status> on_complete) override {
     requests.push_back(std::move(on_complete));
   }
-  void cancel_writes(RequesterId) override { ++cancellation_count; }
+  void cancel_writes(const RequesterIdSet&) override { ++cancellation_count; }
   void set_resumption_handler(Callback<> handler) override { on_resumption = std::move(handler); }
   void map_allocation(VolumeId, uint64_t, uint64_t,
                       Callback<Result<proto::AllocationMap>>) override {

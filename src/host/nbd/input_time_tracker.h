@@ -1,0 +1,42 @@
+#pragma once
+
+#include <utility>
+
+#include "base/types.h"
+
+namespace pairstore::nbd {
+
+// A lower bound of the time at which a client has sent the requests that its connection has not
+// read yet. A Unix stream socket has no timestamps.
+class InputTimeTracker {
+ public:
+  explicit InputTimeTracker(TimePoint time) : input_time_(time), mark_time_(time) {}
+
+  [[nodiscard]] TimePoint get_input_time() const { return input_time_; }
+  void add_request(uint64_t size_bytes) { bytes_since_mark_ += size_bytes; }
+  void record_pause() { was_paused_ = true; }
+
+  // The event loop has run continuously since time. is_paused is the connection's present state.
+  void advance_time(TimePoint time, bool is_paused) {
+    if (!std::exchange(was_paused_, is_paused)) {
+      input_time_ = time;
+    } else if (bytes_since_mark_ >= kMaxBacklogBytes) {
+      input_time_ = mark_time_;
+    } else {
+      return;
+    }
+    mark_time_ = time;
+    bytes_since_mark_ = 0;
+  }
+
+ private:
+  // More than the buffers between a client and a paused connection hold.
+  static constexpr uint64_t kMaxBacklogBytes = 16 * kMiB;
+
+  TimePoint input_time_;
+  TimePoint mark_time_;
+  uint64_t bytes_since_mark_ = 0;
+  bool was_paused_ = false;
+};
+
+}  // namespace pairstore::nbd
