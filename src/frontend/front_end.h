@@ -41,6 +41,14 @@ struct HostPath {
   bool operator==(const HostPath&) const = default;
 };
 
+// What a controller knows of one path of a stock host. See WriterIdentity.
+struct StockPath {
+  uint64_t boot_id = 0;
+  uint64_t logout_id = 0;
+
+  bool operator==(const StockPath&) const = default;
+};
+
 // One protocol's server for one pool. To add a protocol, implement this class on top of PoolPort,
 // and add it to the RequestRouter in controller/pool_node.cc.
 class FrontEnd {

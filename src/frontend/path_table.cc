@@ -98,6 +98,20 @@ void PathTable::record_disconnect(const ProtocolTraits& traits, const HostPath& 
   local_paths_.clear();  // The host may have connected again by the next update.
   disconnect_expiry_times_[{traits.name, path.credential_id, path.client_id}] =
       clock_.get_time() + traits.reconnect_timeout;
+  if (path.boot_id == 0) return;
+  // The time differs from the IDs of this controller's earlier processes.
+  last_logouts_by_protocol_[{path.credential_id, std::string(traits.name)}] = {
+      .boot_id = path.boot_id,
+      .logout_id = static_cast<uint64_t>(clock_.get_time().time_since_epoch().count())};
+}
+
+uint64_t PathTable::find_logout_id(CredentialId credential_id, std::string_view protocol,
+                                   uint64_t boot_id) const {
+  const auto entry =
+      last_logouts_by_protocol_.find(std::pair(credential_id, std::string(protocol)));
+  return entry != last_logouts_by_protocol_.end() && entry->second.boot_id == boot_id
+             ? entry->second.logout_id
+             : 0;
 }
 
 void PathTable::cancel_disconnect(const ProtocolTraits& traits, CredentialId credential_id) {
@@ -175,8 +189,10 @@ void PathTable::encode_local_paths() {
   proto::HostPathList list;
   for (const ProtocolPaths& protocol : local_paths_) {
     for (const HostPath& path : protocol.paths) {
-      if (!path.is_relayed && !path.is_silent)
-        *list.add_paths() = encode_path(protocol.traits.name, path);
+      if (path.is_relayed || path.is_silent) continue;
+      proto::HostPathList::Path& entry = *list.add_paths() =
+          encode_path(protocol.traits.name, path);
+      entry.set_logout_id(find_logout_id(path.credential_id, protocol.traits.name, path.boot_id));
     }
   }
   for (const auto& [key, expiry_time] : disconnect_expiry_times_) {
@@ -215,7 +231,7 @@ void PathTable::add_local_paths() {
 
 void PathTable::add_partner_paths() {
   partner_boots_.clear();
-  partner_boots_by_protocol_.clear();
+  partner_paths_by_protocol_.clear();
   const auto list = parse_message<proto::HostPathList>(view_as_bytes(encoded_partner_paths_));
   if (!list) return;
   partner_delivery_reports_.assign(list->delivered_replies().begin(),
@@ -228,7 +244,8 @@ void PathTable::add_partner_paths() {
     }
     if (entry.boot_id() == 0) continue;
     partner_boots_.emplace(entry.credential_id(), entry.boot_id());
-    partner_boots_by_protocol_[{entry.credential_id(), entry.protocol()}] = entry.boot_id();
+    partner_paths_by_protocol_[{entry.credential_id(), entry.protocol()}] = {
+        .boot_id = entry.boot_id(), .logout_id = entry.logout_id()};
   }
   const auto known_disconnects = std::exchange(partner_disconnects_, {});
   for (const proto::HostPathList::Path& entry : list->disconnected_paths()) {

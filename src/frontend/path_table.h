@@ -75,12 +75,16 @@ class PathTable {
   [[nodiscard]] bool has_partner_path(CredentialId credential_id, uint64_t boot_id) const {
     return partner_boots_.contains({credential_id, boot_id});
   }
-  // Returns the boot_id of the host's path of that protocol to the partner, or 0 if it has none.
-  [[nodiscard]] uint64_t find_partner_boot_id(CredentialId credential_id,
-                                              const std::string& protocol) const {
-    const auto entry = partner_boots_by_protocol_.find(std::pair(credential_id, protocol));
-    return entry == partner_boots_by_protocol_.end() ? 0 : entry->second;
+  // Returns the host's path of that protocol to the partner, whose boot_id is 0 if it has none.
+  [[nodiscard]] StockPath find_partner_path(CredentialId credential_id,
+                                            const std::string& protocol) const {
+    const auto entry = partner_paths_by_protocol_.find(std::pair(credential_id, protocol));
+    return entry == partner_paths_by_protocol_.end() ? StockPath() : entry->second;
   }
+  // Identifies the last orderly logout of the host from this controller. Returns 0 unless this
+  // process has seen one, and it was that of boot_id.
+  [[nodiscard]] uint64_t find_logout_id(CredentialId credential_id, std::string_view protocol,
+                                        uint64_t boot_id) const;
   // True if any host reaches the partner.
   [[nodiscard]] bool is_partner_reached() const;
   // True if hosts need this controller, and none of them reaches it directly.
@@ -133,7 +137,8 @@ class PathTable {
   absl::btree_map<ClientKey, TimePoint> disconnect_expiry_times_;
   absl::btree_set<std::string> partner_disconnects_;  // Serialized HostPathList.Path messages.
   absl::btree_set<std::pair<CredentialId, uint64_t>> partner_boots_;
-  absl::btree_map<std::pair<CredentialId, std::string>, uint64_t> partner_boots_by_protocol_;
+  absl::btree_map<std::pair<CredentialId, std::string>, StockPath> partner_paths_by_protocol_;
+  absl::btree_map<std::pair<CredentialId, std::string>, StockPath> last_logouts_by_protocol_;
   // A partner without the pool's state reports aliases. See proto::CredentialAliases.
   absl::btree_map<CredentialId, CredentialId> credentials_by_alias_;
   DeliveryReports partner_delivery_reports_;

@@ -107,9 +107,12 @@ class PoolPort {
   // Returns null while this controller has no current copy of the pool's state.
   [[nodiscard]] virtual const HostTable* find_hosts() const = 0;
 
-  // See PathTable::find_partner_boot_id().
-  [[nodiscard]] virtual uint64_t find_partner_boot_id(CredentialId credential_id,
-                                                      const std::string& protocol) const = 0;
+  // See PathTable for both.
+  [[nodiscard]] virtual StockPath find_partner_path(CredentialId credential_id,
+                                                    const std::string& protocol) const = 0;
+  [[nodiscard]] virtual uint64_t find_logout_id(CredentialId credential_id,
+                                                std::string_view protocol,
+                                                uint64_t boot_id) const = 0;
   // True on the partner if the initiator is another boot than a writer of one of its host's volumes
   // that is connected to the owner. Its path would be taken for that writer's.
   [[nodiscard]] virtual bool is_clone_of_writer(CredentialId credential_id,

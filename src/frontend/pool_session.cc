@@ -135,20 +135,28 @@ void PoolSession::postpone_expiry() {
 
 void PoolSession::confirm_partner_path() {
   if (!is_ready_ || !options_.identity) return;
+  const CredentialId credential_id = options_.principal.credential_id;
   // The machine name of a stock writer is its protocol.
-  const uint64_t boot_id = options_.port.find_partner_boot_id(options_.principal.credential_id,
-                                                              options_.identity->machine_name);
-  const bool is_same_boot = boot_id == options_.identity->boot_id;
-  if (boot_id == 0 || boot_id == confirmed_partner_boot_id_ ||
+  const std::string& protocol = options_.identity->machine_name;
+  StockPath path = options_.port.find_partner_path(credential_id, protocol);
+  const bool is_same_boot = path.boot_id == options_.identity->boot_id;
+  if (is_same_boot) path.logout_id = 0;
+  if (path.boot_id == 0 || path == confirmed_partner_path_ ||
       (!is_same_boot && !options_.port.has_feature_level(kFourthFeatureLevel))) {
     return;
   }
-  confirmed_partner_boot_id_ = boot_id;
+  confirmed_partner_path_ = path;
   proto::Command command;
-  command.mutable_access()->mutable_confirm_partner_path()->set_boot_id(is_same_boot ? 0 : boot_id);
+  auto& confirmation = *command.mutable_access()->mutable_confirm_partner_path();
+  if (!is_same_boot) {
+    confirmation.set_boot_id(path.boot_id);
+    confirmation.set_logout_id(
+        options_.port.find_logout_id(credential_id, protocol, options_.identity->boot_id));
+    confirmation.set_partner_logout_id(path.logout_id);
+  }
   submit_request({.opcode = HostOpcode::kCommand}, view_as_bytes(command.SerializeAsString()),
                  /*account=*/nullptr, [this](const Result<ByteSpan>& result) {
-                   if (!result) confirmed_partner_boot_id_ = 0;
+                   if (!result) confirmed_partner_path_ = {};
                  });
 }
 

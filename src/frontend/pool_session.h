@@ -101,7 +101,7 @@ class PoolSession {
   bool is_ready_ = false;
   bool is_open_delayed_ = false;
   std::list<HeldRequest> held_requests_;  // Oldest first.
-  uint64_t confirmed_partner_boot_id_ = 0;
+  StockPath confirmed_partner_path_;
   uint64_t next_sequence_number_ = 0;
   absl::btree_map<uint64_t, PendingRequest> pending_requests_;  // By sequence number.
   std::unique_ptr<Timer> step_timer_;

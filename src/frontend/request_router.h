@@ -74,9 +74,13 @@ class RequestRouter final : public PoolPort, public HostFrontEnd {
   void report_abandonment(std::span<const SessionRequestId> ids) override {
     if (is_owner()) server_->record_abandonment(ids);
   }
-  [[nodiscard]] uint64_t find_partner_boot_id(CredentialId credential_id,
-                                              const std::string& protocol) const override {
-    return paths_.find_partner_boot_id(credential_id, protocol);
+  [[nodiscard]] StockPath find_partner_path(CredentialId credential_id,
+                                            const std::string& protocol) const override {
+    return paths_.find_partner_path(credential_id, protocol);
+  }
+  [[nodiscard]] uint64_t find_logout_id(CredentialId credential_id, std::string_view protocol,
+                                        uint64_t boot_id) const override {
+    return paths_.find_logout_id(credential_id, protocol, boot_id);
   }
   [[nodiscard]] bool is_clone_of_writer(CredentialId credential_id, const WriterIdentity& identity,
                                         std::string_view peer_address) const override;

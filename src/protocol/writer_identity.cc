@@ -1,6 +1,7 @@
 #include "protocol/writer_identity.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/principal.h"
 
@@ -16,6 +17,12 @@ bool may_be_other_path(const WriterIdentity& holder, const WriterIdentity& write
   if (has_same_address && holder.host_identifier_digest == 0) return true;
   return (holder.controller_mask & writer.controller_mask) == 0 &&
          (has_same_address || holder.host_identifier_digest == writer.host_identifier_digest);
+}
+
+void remove_partner_path(proto::WriterIdentity& identity) {
+  identity.clear_partner_boot_id();
+  identity.clear_logout_id();
+  identity.clear_partner_logout_id();
 }
 
 }  // namespace
@@ -39,6 +46,14 @@ WriterIdentity WriterIdentity::get_gateway_scope() const {
 
 WriterIdentity WriterIdentity::get_machine_scope() const {
   return get_boot_scope().get_gateway_scope();
+}
+
+WriterIdentity WriterIdentity::get_partner_path() const {
+  WriterIdentity path = *this;
+  std::swap(path.boot_id, path.partner_boot_id);
+  std::swap(path.logout_id, path.partner_logout_id);
+  path.controller_mask ^= kBothControllersMask;
+  return path;
 }
 
 bool WriterIdentity::has_same_machine(const WriterIdentity& other) const {
@@ -85,6 +100,14 @@ bool has_wildcard_address_match(const WriterIdentity& holder, const WriterIdenti
           writer.boot_id == holder.host_identifier_digest);
 }
 
+bool replaces_partner_path(const WriterIdentity& holder, const WriterIdentity& writer) {
+  return holder.has_known_partner_path() && holder.has_same_machine(writer) &&
+         holder.host_identifier_digest != 0 &&
+         holder.host_identifier_digest == writer.host_identifier_digest &&
+         (holder.controller_mask ^ writer.controller_mask) == kBothControllersMask &&
+         writer.boot_id != holder.boot_id && writer.boot_id != holder.partner_boot_id;
+}
+
 uint64_t derive_writer_id(std::string_view text) {
   const Bytes digest = compute_hmac_sha256(text, view_as_bytes("pairstore writer identity"));
   ByteSpan input = digest;
@@ -114,14 +137,15 @@ bool has_writer_identities(const proto::VolumeAccess& access) {
 void remove_fourth_level_fields(proto::VolumeAccess& access) {
   access.clear_former_paths();
   access.clear_has_same_controllers();
-  if (access.has_last_writer()) access.mutable_last_writer()->clear_partner_boot_id();
-  for (auto& scope : *access.mutable_follower_scopes()) scope.clear_partner_boot_id();
+  if (access.has_last_writer()) remove_partner_path(*access.mutable_last_writer());
+  for (auto& scope : *access.mutable_follower_scopes()) remove_partner_path(scope);
   for (auto& fence : *access.mutable_fences()) {
-    if (fence.has_identity()) fence.mutable_identity()->clear_partner_boot_id();
+    fence.clear_covers_partner_path();
+    if (fence.has_identity()) remove_partner_path(*fence.mutable_identity());
   }
   for (auto& writer : *access.mutable_writers()) {
     writer.clear_absent_instance_digests();
-    if (writer.has_identity()) writer.mutable_identity()->clear_partner_boot_id();
+    if (writer.has_identity()) remove_partner_path(*writer.mutable_identity());
   }
 }
 
@@ -136,6 +160,8 @@ proto::WriterIdentity encode_writer_identity(const WriterIdentity& identity) {
   message.set_host_identifier_digest(identity.host_identifier_digest);
   message.set_controller_mask(identity.controller_mask);
   message.set_partner_boot_id(identity.partner_boot_id);
+  message.set_logout_id(identity.logout_id);
+  message.set_partner_logout_id(identity.partner_logout_id);
   return message;
 }
 
@@ -148,7 +174,9 @@ WriterIdentity decode_writer_identity(const proto::WriterIdentity& message) {
           .socket_path = message.socket_path(),
           .host_identifier_digest = message.host_identifier_digest(),
           .controller_mask = message.controller_mask(),
-          .partner_boot_id = message.partner_boot_id()};
+          .partner_boot_id = message.partner_boot_id(),
+          .logout_id = message.logout_id(),
+          .partner_logout_id = message.partner_logout_id()};
 }
 
 }  // namespace pairstore

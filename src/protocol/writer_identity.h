@@ -33,6 +33,10 @@ struct WriterIdentity {
   uint32_t controller_mask = 0;
   // Only of an initiator: the boot_id of its path to the other controller, if that differs.
   uint64_t partner_boot_id = 0;
+  // Identify the last orderly logout of each path, as of the last confirmation of partner_boot_id.
+  // 0 if its controller knew of none.
+  uint64_t logout_id = 0;
+  uint64_t partner_logout_id = 0;
 
   // Sets partner_boot_id, to kAmbiguousBootId if it has another value. Ignores 0.
   void merge_partner_boot_id(uint64_t observed_boot_id);
@@ -41,11 +45,14 @@ struct WriterIdentity {
   [[nodiscard]] bool is_anonymous() const { return machine_name.empty(); }
   [[nodiscard]] bool is_stock() const { return machine_id == kStockMachineId; }
   [[nodiscard]] bool is_gateway() const { return !socket_path.empty(); }
+  [[nodiscard]] bool has_known_partner_path() const { return partner_boot_id > kAmbiguousBootId; }
 
   // These return scopes: every gateway of this boot, and every boot of this gateway or machine.
   [[nodiscard]] WriterIdentity get_boot_scope() const;
   [[nodiscard]] WriterIdentity get_gateway_scope() const;
   [[nodiscard]] WriterIdentity get_machine_scope() const;
+  // Returns this initiator as the other controller sees it. Requires has_known_partner_path().
+  [[nodiscard]] WriterIdentity get_partner_path() const;
 
   // False if either is anonymous.
   [[nodiscard]] bool has_same_machine(const WriterIdentity& other) const;
@@ -77,6 +84,10 @@ WriterMatch compare_writers(const WriterIdentity& holder, std::string_view holde
 // True for two initiators with one Host Identifier, of which one was identified without an address
 // because its host had allows_multiple_addresses.
 bool has_wildcard_address_match(const WriterIdentity& holder, const WriterIdentity& writer);
+
+// True for two initiators with one Host Identifier, if writer uses the controller that has seen
+// holder's partner path, and that path had another address.
+bool replaces_partner_path(const WriterIdentity& holder, const WriterIdentity& writer);
 
 // Returns a value other than 0 and kStockMachineId that is specific to pairstore and does not
 // reveal text, as machine-id(5) prescribes for the machine ID.

@@ -265,7 +265,7 @@ void Target::open_pool_session(Host& host) {
 
 void Target::handle_logout(const Host& host) {
   if (!has_open_session(host)) {
-    portal_.port.report_disconnect(*this, {.credential_id = host.principal.credential_id});
+    portal_.port.report_disconnect(*this, get_host_path(host));
   }
 }
 

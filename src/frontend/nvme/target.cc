@@ -202,7 +202,7 @@ void Target::pass_command(Queue& queue, const Command& command, ByteSpan data) {
   if (const auto& host = association.get_host();
       host && !was_shut_down && association.is_shut_down() &&
       !associations_.has_live_path(host->credential_id)) {
-    subsystem_.port.report_disconnect(*this, {.credential_id = host->credential_id});
+    subsystem_.port.report_disconnect(*this, association.get_path());
   }
 }
 

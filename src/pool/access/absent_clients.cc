@@ -45,8 +45,10 @@ ClientIdSet WriterClaims::list_sibling_sessions(ClientId client_id) const {
   ClientIdSet sibling_ids;
   for (const VolumeId volume_id : list_session_volumes(client_id)) {
     for (const auto& [identity, writer] : get_claim(volume_id).writers) {
-      // The sessions of a writer that states no boot can be on different machines.
-      if (identity.boot_id == 0 || !writer.client_ids.contains(client_id)) continue;
+      // The sessions of a writer that states no boot can be on different machines. A killed gateway
+      // leaves its NBD clients, which only a restart that has begun to serve takes over.
+      if (identity.boot_id == 0 || identity.is_gateway() || !writer.client_ids.contains(client_id))
+        continue;
       absl::c_set_difference(writer.client_ids, writer.superseded_client_ids,
                              std::inserter(sibling_ids, sibling_ids.end()));
     }

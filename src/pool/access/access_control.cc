@@ -429,7 +429,7 @@ Status AccessControl::apply_command(const proto::AccessCommand& command, ClientI
     return attach_volume(command.attach_volume(), client_id, sequence_number);
   }
   if (command.has_confirm_partner_path()) {
-    confirm_partner_path(client_id, command.confirm_partner_path().boot_id());
+    confirm_partner_path(client_id, command.confirm_partner_path());
     return {};
   }
   if (command.has_put_host()) return put_host(command.put_host());
@@ -517,11 +517,14 @@ void AccessControl::begin_typed_writers() {
   for (const auto& [name, host] : hosts_.get_records()) assign_luns(name);
 }
 
-void AccessControl::confirm_partner_path(ClientId client_id, uint64_t boot_id) {
+void AccessControl::confirm_partner_path(ClientId client_id,
+                                         const proto::AccessCommand::ConfirmPartnerPath& command) {
   WriterIdentity identity = get_writer_identity(client_id);
   if (!identity.is_stock()) return;
-  if (boot_id == 0) identity.controller_mask = kBothControllersMask;
-  identity.merge_partner_boot_id(boot_id);
+  if (command.boot_id() == 0) identity.controller_mask = kBothControllersMask;
+  identity.merge_partner_boot_id(command.boot_id());
+  identity.logout_id = command.logout_id();
+  identity.partner_logout_id = command.partner_logout_id();
   claims_.update_controller_mask(identity);
   writer_sessions_.set_identity(client_id, std::move(identity));
 }

@@ -185,7 +185,8 @@ class AccessControl {
   [[nodiscard]] bool may_resend_writes(VolumeId volume_id, const proto::HostRecord& host) const;
   [[nodiscard]] std::vector<WriterSession> list_open_sessions() const;
   void begin_typed_writers();
-  void confirm_partner_path(ClientId client_id, uint64_t boot_id);
+  void confirm_partner_path(ClientId client_id,
+                            const proto::AccessCommand::ConfirmPartnerPath& command);
   // An initiator is known by its NQN or IQN, so its fences must outlast the record that had it.
   void fence_former_names(const proto::HostRecord& previous, std::span<const std::string> names);
   void transfer_nqn_fences(VolumeId volume_id);

@@ -1,6 +1,7 @@
 #include "pool/access/volume_claim.h"
 
 #include "base/test_hooks.h"
+#include "protocol/host_rules.h"
 #include "protocol/writer_change_count.h"
 #include "protocol/writer_name.h"
 
@@ -18,6 +19,18 @@ bool is_change_of_writer(const WriterIdentity& last, const WriterIdentity& next)
     return last.is_administrator() && last.is_anonymous() != next.is_anonymous();
   }
   return compare_writers(last, "", next, "") != WriterMatch::kSameBoot;
+}
+
+bool may_be_partner_path(const WriterIdentity& boot, const WriterIdentity& initiator) {
+  return boot.has_same_machine(initiator) &&
+         (!boot.has_known_partner_path() || boot.partner_boot_id == initiator.boot_id) &&
+         compare_writers(boot, "", initiator, "") == WriterMatch::kSameBoot;
+}
+
+// All iSCSI initiators have one digest, which therefore tells no machines apart.
+bool has_host_identifier(const WriterIdentity& initiator) {
+  static const uint64_t iscsi_digest = derive_writer_id(kIscsiInstanceName);
+  return initiator.host_identifier_digest != iscsi_digest;
 }
 
 }  // namespace
@@ -105,8 +118,9 @@ WriterMatch VolumeClaim::match_holder(ClaimRules rules, const WriterMap::value_t
                                       const WriterSession& writer) {
   const auto& [identity, state] = holder;
   if (identity.host_name != writer.identity.host_name) return WriterMatch::kOtherMachine;
-  if (rules >= ClaimRules::kStrictFences && has_wildcard_address_match(identity, writer.identity)) {
-    return WriterMatch::kSameBoot;
+  if (rules >= ClaimRules::kStrictFences) {
+    if (has_wildcard_address_match(identity, writer.identity)) return WriterMatch::kSameBoot;
+    if (replaces_partner_path(identity, writer.identity)) return WriterMatch::kOtherBoot;
   }
   const bool is_reservation = identity.is_anonymous() && state.client_ids.empty();
   const bool is_address_unknown = state.peer_address.empty() || writer.peer_address.empty();
@@ -141,6 +155,10 @@ WriterIdentity VolumeClaim::refine_identity(ClaimRules rules, const WriterSessio
       continue;
     if (earlier == identity) {
       identity.controller_mask |= earlier.controller_mask;
+      if (identity.partner_boot_id == 0) {
+        identity.logout_id = earlier.logout_id;
+        identity.partner_logout_id = earlier.partner_logout_id;
+      }
       identity.merge_partner_boot_id(earlier.partner_boot_id);
     }
     if (earlier.host_identifier_digest != writer.identity.host_identifier_digest) {
@@ -240,20 +258,29 @@ Status VolumeClaim::check_fences(const Volume& volume, const WriterSession& writ
 
 Status VolumeClaim::check_other_paths(const Volume& volume, const WriterIdentity& initiator) const {
   if (last_writer == initiator || writers.contains(initiator)) return {};
+  const auto continues_writer = [&initiator](const auto& writer) {
+    return writer.first.has_same_machine(initiator) &&
+           writer.first.host_identifier_digest == initiator.host_identifier_digest;
+  };
   for (const auto& [scope, fence] : fences) {
-    const bool has_other_partner_path =
-        scope.partner_boot_id > kAmbiguousBootId && scope.partner_boot_id != initiator.boot_id;
-    if (fence.is_lifted() || scope.boot_id == 0 || !scope.has_same_machine(initiator) ||
-        has_other_partner_path ||
-        compare_writers(scope, "", initiator, "") != WriterMatch::kSameBoot) {
-      continue;
-    }
+    if (fence.is_lifted()) continue;
+    const bool may_be_fenced_boot =
+        has_wildcard_address_match(scope, initiator)
+            ? has_host_identifier(initiator) && absl::c_none_of(writers, continues_writer)
+            : fence.covers_partner_path() && may_be_partner_path(scope, initiator);
+    if (!may_be_fenced_boot) continue;
     return make_error(ErrorCode::kReservationConflict,
                       "this path may belong to {1}, which has been fenced from volume '{0}'; stop "
                       "that machine, and run 'pairstore volume unfence {0} {1}'",
                       volume.name(), format_scope_name(scope));
   }
   return {};
+}
+
+bool VolumeClaim::is_replaced_path(const WriterIdentity& writer,
+                                   std::span<const WriterIdentity> holders) const {
+  return absl::c_linear_search(former_paths, writer) &&
+         std::ranges::any_of(holders, &WriterIdentity::is_stock);
 }
 
 Status VolumeClaim::check_writer_count(const Volume& volume, const WriterIdentity& writer) const {
@@ -290,6 +317,17 @@ void VolumeClaim::add_former_path(const WriterIdentity& holder, WriterIdentity& 
   }
   if (former_paths.size() >= kMaxFormerPathCount) former_paths.erase(former_paths.begin());
   former_paths.push_back(holder);
+}
+
+void VolumeClaim::exempt_partner_path(const WriterIdentity& initiator) {
+  if (!initiator.has_known_partner_path() || initiator.partner_logout_id == 0) return;
+  for (auto& [scope, fence] : fences) {
+    if (scope.has_same_machine(initiator) && scope.partner_boot_id == initiator.partner_boot_id &&
+        scope.controller_mask == initiator.controller_mask &&
+        scope.partner_logout_id != initiator.partner_logout_id) {
+      fence.clear_covers_partner_path();
+    }
+  }
 }
 
 void VolumeClaim::count_shared_writer(const WriterIdentity& identity) {

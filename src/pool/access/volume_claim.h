@@ -111,14 +111,23 @@ struct VolumeClaim {
                                     const WriterSession& writer) const;
   [[nodiscard]] Status check_fences(const Volume& volume, const WriterSession& writer,
                                     bool lifts_fence) const;
-  // Refuses an initiator that may be a fenced boot on its path to the other controller.
+  // Refuses an initiator that may be a fenced boot on its path to the other controller, or after a
+  // change of its host's allows_multiple_addresses.
   [[nodiscard]] Status check_other_paths(const Volume& volume,
                                          const WriterIdentity& initiator) const;
+  // True if the writer is among the former_paths, and an initiator is among the holders that
+  // exclude it. That initiator was taken for the writer's other path, and has proved to be another
+  // boot.
+  [[nodiscard]] bool is_replaced_path(const WriterIdentity& writer,
+                                      std::span<const WriterIdentity> holders) const;
   [[nodiscard]] Status check_writer_count(const Volume& volume, const WriterIdentity& writer) const;
 
   Writer& insert_writer(ClaimRules rules, const WriterIdentity& identity);
   // Records that successor inherits the claim of holder, if both are initiators.
   void add_former_path(const WriterIdentity& holder, WriterIdentity& successor);
+  // Removes the initiator's partner path from the fences of the boots that had the same one, if
+  // that path has logged out in order since. The machine has then kept one of its two addresses.
+  void exempt_partner_path(const WriterIdentity& initiator);
   // For a writer that is about to join the shared volume. Raises writer_change_count unless its
   // boot is attached already, or was the last to leave.
   void count_shared_writer(const WriterIdentity& identity);

@@ -180,6 +180,7 @@ void WriterClaims::add_writer(VolumeId volume_id, const WriterSession& writer) {
       }
     }
   }
+  claim.exempt_partner_path(identity);
   VolumeClaim::Writer& entry = claim.insert_writer(rules, identity);
   merge_expired_clients(inherited_client_ids, entry.expired_client_ids, claim);
   join_writer(volume_id, entry, writer);
@@ -264,8 +265,8 @@ Status WriterClaims::attach_writer(const Volume& volume, const WriterSession& wr
 void WriterClaims::replace_boot(const Volume& volume, const WriterSession& writer) {
   const std::vector<WriterIdentity> holders = list_other_boots(volume, writer);
   if (holders.empty()) return;
-  // The holder was taken for another path of this initiator, and has now proved to be another boot.
-  if (std::erase(get_mutable_claim(volume.id()).former_paths, writer.identity) > 0) {
+  if (get_claim(volume.id()).is_replaced_path(writer.identity, holders)) {
+    std::erase(get_mutable_claim(volume.id()).former_paths, writer.identity);
     fence_scope(volume.id(), writer.identity.get_boot_scope());
     return;
   }
@@ -324,8 +325,9 @@ void WriterClaims::fence_scope(VolumeId volume_id, const WriterIdentity& scope,
   record_probe("access.host_fenced");
   fence_clients(volume_id, scope, exempt_client_id);
   // Without an origin, the administrator's later clients can be on any machine.
-  get_mutable_claim(volume_id).fences[scope].set_is_lifted(scope.is_administrator() &&
-                                                           scope.is_anonymous());
+  proto::VolumeAccess::Fence& fence = get_mutable_claim(volume_id).fences[scope];
+  fence.set_is_lifted(scope.is_administrator() && scope.is_anonymous());
+  fence.set_covers_partner_path(has_strict_fences_ && scope.is_stock() && scope.boot_id != 0);
 }
 
 void WriterClaims::remove_writer(VolumeId volume_id, const WriterIdentity& identity) {
@@ -450,6 +452,9 @@ void WriterClaims::update_controller_mask(const WriterIdentity& identity) {
     if (auto node = claim.writers.extract(identity); !node.empty()) {
       node.key().controller_mask |= identity.controller_mask;
       node.key().merge_partner_boot_id(identity.partner_boot_id);
+      node.key().logout_id = identity.logout_id;
+      node.key().partner_logout_id = identity.partner_logout_id;
+      claim.exempt_partner_path(node.key());
       claim.writers.insert(std::move(node));
       on_change_(volume_id);
     }
@@ -483,6 +488,10 @@ void WriterClaims::fence_holder(VolumeId volume_id, const WriterIdentity& holder
     fence_scope(volume_id,
                 includes_machine ? holder.get_machine_scope() : holder.get_gateway_scope(),
                 exempt_id);
+  } else if (has_strict_fences_ && replaces_partner_path(holder, successor->identity)) {
+    // The successor may have kept the holder's other address. See exempt_partner_path().
+    fence_clients(volume_id, holder.get_boot_scope(), exempt_id);
+    fence_scope(volume_id, holder.get_partner_path(), exempt_id);
   } else if (holder.boot_id != 0 && successor->identity.boot_id != 0) {
     fence_scope(volume_id, holder.get_boot_scope(), exempt_id);
     if (!has_strict_fences_) get_mutable_claim(volume_id).merge_boot_fences(holder);

@@ -67,7 +67,7 @@ class WriterClaims {
   Status attach_writer(const Volume& volume, const WriterSession& writer,
                        const proto::AccessCommand::AttachVolume& command);
   // Fences list_other_boots(), and gives their claim to the session. Fences the session's boot
-  // instead if it is among the former_paths.
+  // instead if VolumeClaim::is_replaced_path().
   void replace_boot(const Volume& volume, const WriterSession& writer);
   // Fences the writers of other hosts, and lifts this host's fence. An empty name frees the claim.
   void assign_claim(VolumeId volume_id, const std::string& host_name);
@@ -95,7 +95,7 @@ class WriterClaims {
   // If keeps_claims, the writer stays attached even if this was its last session.
   void remove_session(ClientId client_id, bool keeps_claims);
   void update_peer_address(const WriterSession& writer);
-  // Merges the controller_mask and partner_boot_id into every writer with this identity.
+  // Merges what identity states of its paths into every writer with this identity.
   void update_controller_mask(const WriterIdentity& identity);
   void set_shared(VolumeId volume_id, bool is_shared);
 

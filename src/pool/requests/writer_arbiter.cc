@@ -44,8 +44,7 @@ Result<bool> WriterArbiter::arbitrate_claim(ClientId client_id, VolumeId volume_
   proto::WriterRecord record;
   record.set_client_id(client_id);
   record.set_replace_boot_volume_id(volume_id);
-  if (absl::c_linear_search(access_.get_claims().get_claim(volume_id).former_paths,
-                            session.identity)) {
+  if (access_.get_claims().get_claim(volume_id).is_replaced_path(session.identity, holders)) {
     logger_.log_warning("{} has taken volume '{}' from {}, which is fenced",
                         format_scope_name(holders.front()), volume->name(),
                         format_scope_name(session.identity));
@@ -102,10 +101,14 @@ bool WriterArbiter::try_release_claim(const Volume& volume, const WriterSession&
 void WriterArbiter::supersede_silent_sessions(ClientId client_id) {
   if (!access_.get_claims().has_strict_fences()) return;
   const HostSessionTable& table = state_.get_sessions();
+  // A short job can run between two keepalives of a healthy sibling.
+  const TimePoint threshold =
+      std::min(table.get_first_activity(client_id),
+               sessions_.get_session_time() - pool_.get_settings().detection.host_timeout);
   proto::WriterRecord record;
   record.set_client_id(client_id);
   for (const ClientId sibling_id : access_.get_claims().list_sibling_sessions(client_id)) {
-    if (table.get_last_activity(sibling_id) < table.get_first_activity(client_id) &&
+    if (table.get_last_activity(sibling_id) < threshold &&
         record.supersede_sessions().client_ids_size() < kMaxSupersededSessionsPerRecord) {
       record.mutable_supersede_sessions()->add_client_ids(sibling_id);
     }

@@ -5,6 +5,7 @@ import time
 
 from client_support import (build_program, connect_nbd, make_group_prefix, set_packet_filter,
                             start_gateway, start_process, stop_gateway)
+from harness.host_paths import wait_for_path_states
 from harness.nvme_initiator import NvmeInitiator, get_namespace_id, wait_for_path
 from reproducers.fleet.move_support import SECTOR_SIZE, create_iscsi_host
 
@@ -35,6 +36,8 @@ int main(int, char** arguments) {
 """
 
 ISOLATED_GROUP_ID = 4242
+# The owner journals a partner path that it knows of within 100 ms. No command reports that.
+PATH_CONFIRMATION_SECONDS = 2
 
 
 def make_isolatable_view(view):
@@ -122,7 +125,7 @@ class StockHost:
     """A registered NVMe or iSCSI host with one mapped volume."""
 
     def __init__(self, cluster, protocol, name, volume, *map_options):
-        self.cluster, self.protocol, self.volume = cluster, protocol, volume
+        self.cluster, self.protocol, self.name, self.volume = cluster, protocol, name, volume
         if protocol == "iscsi":
             self.host = create_iscsi_host(cluster, name)
             self.host_file = cluster.directory / f"{name}.toml"
@@ -148,3 +151,13 @@ class StockHost:
                              self.host.nqn, source_host=source_host,
                              host_identifier=host_identifier)
         return NvmePath(path, self.namespace_id)
+
+    def connect_two_networks(self, first_number, second_number):
+        """Connect to controller 0 from 127.0.1.x, and to controller 1 from 127.0.2.x."""
+        return [self.connect_path(index, f"127.0.{1 + index}.{number}")
+                for index, number in enumerate((first_number, second_number))]
+
+    def wait_for_partner_path(self):
+        """Wait until the owner of pair0-a-pool0 has recorded both paths of its only host."""
+        wait_for_path_states(self.cluster, **{self.name: ["live", "live"]})
+        time.sleep(PATH_CONFIRMATION_SECONDS)

@@ -330,5 +330,19 @@ TEST_F(WriterIdentityTest, ExitOfAClientKeepsTheClaimOfItsIdleSibling) {
   }
 }
 
+TEST_F(WriterIdentityTest, CrashBeforeTheNextKeepaliveAfterASiblingsExitKeepsTheClaim) {
+  auto sibling = connect_from_boot(1);
+  EXPECT_TRUE(attach_volume(*sibling));
+  const auto job = connect_from_boot(1);
+  EXPECT_TRUE(attach_volume(*job));
+  EXPECT_TRUE(detach_client(*job));
+  sibling.reset();
+  const auto other_host = connect_as(beta_);
+  for (int step = 0; step < 30; ++step) {
+    std::ignore = cluster_.run_task(sleep_briefly());
+    ASSERT_EQ(get_code(attach_volume(*other_host)), kReservationConflict);
+  }
+}
+
 }  // namespace
 }  // namespace pairstore
