@@ -8,6 +8,6 @@ Not fixed: ignoring the upper half of `writer_change_count` for such a record wo
 
 Avoid it by upgrading the gateways of shared volumes before the pair. Otherwise restart the refused process.
 
-A gateway's own restart also counts as a join if it attached before level 4. That refuses the client of a current gateway too, and no fix has been tried.
+The same holds if the other host stays attached. A client that has read all replies, and one that discarded a reply when its send failed, leave the same record and send the same bytes, so only the refusal is safe. Admitting it if the other host has never *written* would need a new record on the pool's write path, was not tried, and would not help a volume that both hosts use.
 
 Scripts: `gateway_upgrade_refuses_only_writer.py` and `upgrade_fails_writers_of_shared_volume.py` in `tests/reproducers/clients`.

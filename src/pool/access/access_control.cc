@@ -383,6 +383,7 @@ Status AccessControl::apply_record(const proto::WriterRecord& record) {
   }
   if (record.has_begin_strict_fences()) {
     claims_.set_strict_fences(true);
+    claims_.count_attached_shared_writers();
     return {};
   }
   if (Status status = sessions_.check_session(record.client_id()); !status) return status;

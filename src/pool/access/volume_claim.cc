@@ -341,6 +341,12 @@ void VolumeClaim::count_shared_writer(const WriterIdentity& identity) {
   last_writer = identity.get_boot_scope();
 }
 
+bool VolumeClaim::has_several_boots() const {
+  return std::ranges::any_of(writers, [this](const auto& entry) {
+    return is_change_of_writer(writers.begin()->first, entry.first);
+  });
+}
+
 void VolumeClaim::lift_fences(const WriterIdentity& writer) {
   for (auto& [scope, fence] : fences) {
     if (scope.contains(writer)) fence.set_is_lifted(true);

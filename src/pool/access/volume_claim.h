@@ -131,6 +131,7 @@ struct VolumeClaim {
   // For a writer that is about to join the shared volume. Raises writer_change_count unless its
   // boot is attached already, or was the last to leave.
   void count_shared_writer(const WriterIdentity& identity);
+  [[nodiscard]] bool has_several_boots() const;
   // Lifts the fences whose scopes contain the writer.
   void lift_fences(const WriterIdentity& writer);
   [[nodiscard]] bool has_excess_fences(ClaimRules rules) const;

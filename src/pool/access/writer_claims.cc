@@ -351,6 +351,14 @@ void WriterClaims::count_writable_mapping(VolumeId volume_id) {
   }
 }
 
+void WriterClaims::count_attached_shared_writers() {
+  for (auto& [volume_id, claim] : claims_) {
+    if (!claim.is_shared || !claim.has_several_boots()) continue;
+    claim.writer_change_count += kSharedWriterIncrement;
+    on_change_(volume_id);
+  }
+}
+
 Status WriterClaims::lift_fences(const Volume& volume, std::string_view name) {
   bool has_fence = false;
   VolumeClaim& claim = get_mutable_claim(volume.id());

@@ -39,6 +39,9 @@ class WriterClaims {
   void remove_volume(VolumeId volume_id);
   // For a new writable mapping, whose host may have been unmapped while its gateway was stopped.
   void count_writable_mapping(VolumeId volume_id);
+  // For the start of feature level 4. Counts one join of each shared volume that several boots have
+  // attached, so that its writable mappings are counted before a gateway restarts.
+  void count_attached_shared_writers();
   void remove_all_volumes();
   // Gives the sessions that the previous rules took for one writer their own identities.
   void identify_writers(absl::FunctionRef<WriterIdentity(ClientId)> get_identity);

@@ -6,7 +6,7 @@ In step 5, db1's gateway stops on SIGTERM and restarts with this release. Its cl
 reply and reconnects. The pool counts that restart as the first join of the volume, so the gateway
 reports it as "claimed by another writer", and the client's writes get EPERM.
 
---new-gateway runs the gateways with this release from the start, and has the same result.
+--new-gateway runs the gateways with this release from the start, which is fixed.
 --control installs b565d36 again in place of this release.
 """
 
