@@ -274,6 +274,29 @@ Task<Status> merge_and_splice_copies(const NodeContext& node, const proto::Mailb
   co_return merged;
 }
 
+// Repeats merge_and_splice_copies() after each group that its parity repairs. Returns the first of
+// targets if the ring contains it, and otherwise the one at required_index.
+Task<Result<JournalPosition>> merge_and_repair_copies(const NodeContext& node,
+                                                      const proto::MailboxRecord& record,
+                                                      std::span<JournalCopy* const> copies,
+                                                      LogDisks& log_disks,
+                                                      std::vector<JournalPosition> targets,
+                                                      size_t required_index, bool has_current_id) {
+  const JournalRing& ring = node.replica.get_ring();
+  while (true) {
+    const Status merged =
+        co_await merge_and_splice_copies(node, record, copies, targets, required_index);
+    if (!merged) co_return forward_error(merged);
+    const JournalPosition required = targets[ring.contains(targets.front()) ? 0 : required_index];
+    if ((has_current_id && has_acknowledged_records(node)) || !ring.contains(required)) {
+      co_return required;
+    }
+    const bool is_repaired = co_await try_repair_log_tails(node, record, log_disks, required);
+    if (!is_repaired) co_return required;
+    record_probe("recovery.repaired_from_parity");
+  }
+}
+
 Task<Result<JournalPosition>> merge_selected_copies(const NodeContext& node,
                                                     ShelfReservation& reservation,
                                                     const proto::MailboxRecord& record,
@@ -301,22 +324,14 @@ Task<Result<JournalPosition>> merge_selected_copies(const NodeContext& node,
   if (!has_current_id) {
     co_await search_log_tails(log_disks, std::max(ring.get_head().offset, committed.offset));
   }
-  bool is_journal_current = false;
-  JournalPosition required;
-  while (true) {
-    const Status merged =
-        co_await merge_and_splice_copies(node, record, copies, targets, required_index);
-    if (!merged) co_return forward_error(merged);
-    is_journal_current = has_current_id && has_acknowledged_records(node);
-    required = ring.contains(committed) ? committed : targets[required_index];
-    if (is_journal_current || !ring.contains(required)) break;
-    const bool is_repaired = co_await try_repair_log_tails(node, record, log_disks, required);
-    if (!is_repaired) break;
-    record_probe("recovery.repaired_from_parity");
-  }
+  const Result<JournalPosition> merged = co_await merge_and_repair_copies(
+      node, record, copies, log_disks, targets, required_index, has_current_id);
+  if (!merged) co_return forward_error(merged);
+  const JournalPosition required = *merged;
   record_adopted_parts(ring, record, start);
 
   if (!ring.contains(log_start)) record_probe("recovery.gap_before_disk_log");
+  const bool is_journal_current = has_current_id && has_acknowledged_records(node);
   if (is_journal_current) {
     const bool is_confirmed = co_await confirm_journal_without_log(node, reservation, record);
     if (is_confirmed) co_return committed;
