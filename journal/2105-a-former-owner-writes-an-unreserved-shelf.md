@@ -10,6 +10,7 @@ messages in both, and the write must land in the second.
 **Fix.** None, and none was built. Only the new owner can make the histories differ. It could wait for the third shelf, so that no
 takeover survives a shelf's failure. Or it could wait for a lease of that shelf to expire, which makes fencing depend on clock rates
 and prolongs each such takeover. Expiring idle sessions without that wait would pass the test and leave shorter pauses open.
+A proof of a majority before each write does not help either: the takeover can fall between the proof and the write.
 
 **Test.** `tests/reproducers/takeover/former_owner_writes_third_shelf.py`, which is expected to fail.
 
