@@ -21,7 +21,9 @@ from harness.machines import make_machine
 from harness.waiting import wait_until
 
 REPLY_SIZE = 16
-DIGEST_COUNT_INDEX = 14  # In a line of SOCKET.clients.
+# The fields of a line of SOCKET.clients.
+OTHER_WRITER_INDEX = 9
+DIGEST_COUNT_INDEX = 14
 REFUSAL = "the default export was volume 'data'"
 # Makes each connection from a new child, which exits without a disconnect. The parent has sockets
 # that do not listen, and with an address family as its argument, one that does.
@@ -55,6 +57,11 @@ def start_on_socket(cluster):
     cluster.create_volume("other", controller="pair0-b")
     with tempfile.TemporaryDirectory() as directory:
         yield lambda *volumes: Gateway(cluster, volumes, socket_path=Path(directory) / "nbd.sock")
+
+
+def has_nonzero_field(gateway, field_index):
+    lines = Path(f"{gateway.socket_path}.clients").read_text().split("\n")[1:]
+    return any(line.split()[field_index] != "0" for line in lines if line)
 
 
 def assert_default_export_is_refused(gateway):
@@ -154,10 +161,9 @@ def test_client_of_a_shared_volume_resumes_once_the_other_writers_have_left(
             handle = gateway.connect("data")
             handle.pwrite(b"a" * BLOCK_SIZE, 0)
             if not has_other_writer:
-                path = Path(f"{gateway.socket_path}.clients")
-                shared_record = path.read_text()
+                assert has_nonzero_field(gateway, OTHER_WRITER_INDEX)
                 other.stop()
-                wait_until(lambda: path.read_text() != shared_record)
+                wait_until(lambda: not has_nonzero_field(gateway, OTHER_WRITER_INDEX))
             gateway.process.kill()
     with start_on_socket("data") as gateway:
         with pytest.raises(nbd.Error) if has_other_writer else contextlib.nullcontext():
@@ -198,10 +204,6 @@ def test_client_may_not_resend_a_write_that_another_process_may_have_overwritten
     def count_unread_bytes(handle):
         return struct.unpack("i", fcntl.ioctl(handle.aio_get_fd(), termios.FIONREAD, bytes(4)))[0]
 
-    def has_unconfirmed_write(gateway):
-        lines = Path(f"{gateway.socket_path}.clients").read_text().split("\n")[1:]
-        return any(line.split()[DIGEST_COUNT_INDEX] != "0" for line in lines if line)
-
     with contextlib.ExitStack() as stack:
         with start_on_socket("data") as gateway:
             handle = gateway.connect("data")
@@ -210,7 +212,7 @@ def test_client_may_not_resend_a_write_that_another_process_may_have_overwritten
             wait_until(lambda: count_unread_bytes(handle) == write_count * REPLY_SIZE)
             while is_reply_read and handle.aio_in_flight():
                 handle.poll(-1)
-            wait_until(lambda: has_unconfirmed_write(gateway) != is_reply_read)
+            wait_until(lambda: has_nonzero_field(gateway, DIGEST_COUNT_INDEX) != is_reply_read)
             run_other_process(gateway, "write" if other_write == "before-crash" else "read")
             gateway.process.kill()
         if other_write == "other-gateway":
