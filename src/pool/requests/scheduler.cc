@@ -209,7 +209,9 @@ Attempt Scheduler::try_start_request(QueuedRequest& request, VolumeLimit* limit,
   }
 
   // 3. The journal's drain rate, and a move of the volume.
-  if (dependencies_.state.get_imports().is_volume_suspended(context.request.volume_id)) {
+  // The refusal of a suspended write lets its client repeat it as one that can be deferred.
+  if (dependencies_.state.get_imports().is_volume_suspended(context.request.volume_id) &&
+      !is_write_suspended(context.request)) {
     if (!is_deferrable_io(context.request)) return {Attempt::kSleep, now + kSuspensionPollInterval};
     // A wait here would stall the other volumes of the session. See check_limit().
     dependencies_.replies.send_immediate_reply(context,

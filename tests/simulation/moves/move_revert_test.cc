@@ -1,6 +1,8 @@
 // Moves that stop between the activation and their end, when the source can still revert them.
 #include <gmock/gmock.h>
 
+#include <algorithm>
+
 #include "simulation/moves/move_cluster.h"
 
 namespace pairstore::simulation {
@@ -93,6 +95,36 @@ TEST_F(MoveRevertTest, RestartedDestinationResumesIfTheMoveWasNotReverted) {
   ASSERT_TRUE(world.run_task(run_move(operator_process, move)));
   EXPECT_TRUE(world.run_task(std::move(write)));
   EXPECT_EQ(list_volumes(1, "data").volumes_size(), 1);
+}
+
+TEST_F(MoveRevertTest, ResentWritesOfAWaitingVolumeDoNotStallTheOtherVolumesOfTheirSession) {
+  proto::Command command;
+  command.mutable_create_volume()->set_name("other");
+  command.mutable_create_volume()->set_size_bytes(kMiB);
+  ASSERT_TRUE(execute_command(1, command));
+  const Move move = activate_move();
+  const VolumeId moved_id = list_volumes(1, "data").volumes(0).id();
+  const VolumeId other_id = list_volumes(1, "other").volumes(0).id();
+  Process& process = world.add_process("library");
+  PoolClient& client = process.adopt_object(create_pool_client(process, pairs[1].get_pool()));
+  ASSERT_TRUE(world.run_task(client.open_session()));
+
+  // Together they exceed RequestWindow::kQueueBudget.
+  constexpr uint32_t kWriteSectorCount = kMiB / kSectorSize;
+  constexpr size_t kWriteCount = 8;
+  stop_destination();
+  std::vector<Task<Status>> writes;
+  while (writes.size() < kWriteCount) {
+    writes.push_back(write_sectors(client, {moved_id, 0, kWriteSectorCount}, 1));
+  }
+  auto other_write = write_sectors(client, {other_id, 0, kWriteSectorCount}, 2);
+  start_destination();
+  ASSERT_FALSE(other_write.is_running());
+  EXPECT_TRUE(other_write.take_result());
+  EXPECT_TRUE(std::ranges::all_of(writes, &Task<Status>::is_running));
+
+  ASSERT_TRUE(world.run_task(run_move(operator_process, move)));
+  for (Task<Status>& write : writes) EXPECT_TRUE(world.run_task(std::move(write)));
 }
 
 TEST_F(MoveRevertTest, TakeoverInTheDestinationNeedsNoMover) {
