@@ -23,8 +23,9 @@ class FailedDisksTest : public LogStoreFixture, public testing::WithParamInterfa
 
   FailedDisksTest() : LogStoreFixture(make_pool(), /*seed=*/1) {
     commit_changes({});
-    const size_t initial_count = make_pool().data_disks_per_shelf;
-    for (uint16_t slot = initial_count; slot < GetParam().data_disks_per_shelf; ++slot) {
+    const auto initial_count = static_cast<uint16_t>(make_pool().data_disks_per_shelf);
+    const auto final_count = static_cast<uint16_t>(GetParam().data_disks_per_shelf);
+    for (uint16_t slot = initial_count; slot < final_count; ++slot) {
       for (uint16_t index = 0; index < kShelfCount; ++index) disks_.replace_disk({index, slot});
     }
   }
