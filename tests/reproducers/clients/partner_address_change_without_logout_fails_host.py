@@ -1,0 +1,41 @@
+# Known issue: shows in every run.
+"""The holder of a claim sees a giveback as a pause, never as an error.
+
+An iSCSI host with two storage networks writes and crashes. After a takeover it returns with a new
+address on the second network only, and writes. The fence of its former boot covers its unchanged
+address on the first network, so after the giveback its writes fail with RESERVATION CONFLICT.
+--control logs out instead of the crash.
+--nvme uses NVMe/TCP, with one Host Identifier.
+"""
+
+import sys
+
+from client_support import IS_CONTROL, run_scenario, start_cluster
+from writer_support import StockHost
+
+from harness.cluster import STALL_TOLERANT_SETTINGS
+
+
+def run_case(stack, directory):
+    cluster = start_cluster(stack, directory,
+                            settings={**STALL_TOLERANT_SETTINGS, "giveback.automatic": "false",
+                                      "detection.host_timeout": '"2s"'})
+    cluster.wait_for_pools(takeover_possible=True)
+    cluster.create_volume("records")
+    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    paths = host.connect_two_networks(10, 10)
+    host.wait_for_partner_path()
+    assert paths[0].write_sector("1") == "ok"
+    for path in paths:
+        path.disconnect() if IS_CONTROL else path.drop_connections()
+    cluster.run("takeover", "pair0-a", "--ignore-host-paths")
+    paths = host.connect_two_networks(10, 20)
+    host.wait_for_partner_path()
+    assert paths[1].write_sector("2") == "ok"
+    cluster.wait_for_pools(takeover_possible=True)
+    cluster.run("giveback", "pair0-a")
+    result = paths[0].write_sector("3")
+    return result != "ok", f"the holder's write after the giveback got {result!r}"
+
+
+run_scenario(run_case)
