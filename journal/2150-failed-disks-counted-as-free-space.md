@@ -5,7 +5,7 @@ at once in a 6+3 pool that was 75% full, and in an extended 4+2 pool when anothe
 
 **Cause.** The free segment count included the extents of unusable disks, but the allocator avoided them. Garbage collection started too late.
 
-**Fix.** Each checkpoint chooses one set of disks for both. If a shelf's usable disks hold the live data with the parity reserve, only they count. Otherwise, or if they have
+**Fix.** Each checkpoint chooses one set of disks for both. If a shelf's usable disks hold the live data at full width, only they count. Otherwise, or if they have
 under four free segments, all disks count and the allocator takes the emptiest, as far as one parity column stays on a usable disk.
 
 **Tests.** `SpareDiskTest`, `store/two_failed_disks_of_one_shelf_stop_writes.py`, `operator/failed_disks_count_as_free_space.py`.

@@ -145,10 +145,11 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   bool select_allocation_disks(std::optional<uint64_t> used_bytes) override {
     const size_t disk_count = table_.get_min_shelf_disk_count();
     const bool can_omit_disks = disk_count < disks_.count_complete_slots();
+    // This spends the parity reserve: degraded segments would not survive the loss of a shelf.
     const bool has_space =
-        used_bytes &&
-        can_hold_with_parity(std::min(*used_bytes, environment_.pool.get_pool().capacity_bytes),
-                             disk_count);
+        used_bytes && get_default_data_disk_size(
+                          std::min(*used_bytes, environment_.pool.get_pool().capacity_bytes),
+                          disk_count) <= get_nominal_disk_size();
     table_.set_degraded_allocation(can_omit_disks && !has_space);
     return can_omit_disks && has_space;
   }
@@ -347,13 +348,17 @@ class ErasureCodedSegmentArray final : public SegmentArray {
            (has_extra_metadata_parity_ && data_column_count > min_count ? 1 : 0);
   }
 
+  // The last extent, which does not fit, counts too.
+  [[nodiscard]] uint64_t get_nominal_disk_size() const {
+    const Geometry geometry = table_.get_geometry();
+    return geometry.get_disk_size() + (geometry.rows_per_extent * kBlockSize);
+  }
+
   [[nodiscard]] bool can_hold_with_parity(uint64_t data_bytes, size_t disks_per_shelf) const {
     const Geometry geometry = table_.get_geometry();
     const uint64_t full_width_size = get_default_data_disk_size(data_bytes, disks_per_shelf);
     const uint64_t data_column_count = kShelfMajority * geometry.columns_per_shelf;
-    // The last extent, which does not fit, counts too.
-    const uint64_t size_bytes = geometry.get_disk_size() + (geometry.rows_per_extent * kBlockSize);
-    return size_bytes * (data_column_count - 1) >= full_width_size * data_column_count;
+    return get_nominal_disk_size() * (data_column_count - 1) >= full_width_size * data_column_count;
   }
 
   [[nodiscard]] Status check_address(DiskAddress address) const {

@@ -55,6 +55,23 @@ TEST_P(FailedDisksTest, FullPoolIsOverwritten) {
   expect_model_contents();
 }
 
+class OneFailedDiskTest : public FailedDisksTest {};
+
+TEST_P(OneFailedDiskTest, ParityReserveIsSpentOnRestoringRedundancy) {
+  const BlockRange range{1, 0, 40 * kMiB / kBlockSize};
+  write_blocks(list_blocks(range));
+  ASSERT_TRUE(store_->get_disk_manager().fail_disk({0, 0}));
+  overwrite_randomly(range, 40, 4 * kBatchBlocks);
+  finish_background_work();
+  EXPECT_EQ(store_->get_usage().degraded_bytes, 0);
+  disks_.set_shelf_available(1, false);
+  overwrite_randomly(range, 80, 4 * kBatchBlocks);
+  expect_model_contents();
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, OneFailedDiskTest, testing::Values(FailureShape{4, {1, 0, 0}}),
+                         testing::PrintToStringParamName());
+
 INSTANTIATE_TEST_SUITE_P(Shapes, FailedDisksTest,
                          testing::Values(FailureShape{4, {1, 1, 1}}, FailureShape{4, {3, 0, 0}},
                                          FailureShape{5, {2, 1, 0}}, FailureShape{6, {3, 0, 0}},
