@@ -1,5 +1,7 @@
 #include "ha/coordinator.h"
 
+#include <utility>
+
 #include "base/test_hooks.h"
 #include "ha/handover.h"
 #include "ha/recovery/missing_commit.h"
@@ -111,7 +113,13 @@ std::optional<TakeoverRequest> Coordinator::decide_operator_takeover() {
   if (status) status = check_takeover_allowed(node_, get_record(), takeover->request);
   if (status && !takeover->request.may_omit_absent_nodes) status = standby_.get_partner_wait();
   if (status && takeover->request.may_omit_absent_nodes) standby_.stop_waiting_for_absent_nodes();
-  if (status) return takeover->request;
+  if (status) {
+    // Only the first attempt preempts the partner, which may have an operator's request too.
+    if (std::exchange(takeover->was_attempted, true) && !standby_.try_start_repeated_attempt()) {
+      return std::nullopt;
+    }
+    return takeover->request;
+  }
   takeover->result = forward_error(status);
   condition_.notify_all();
   return std::nullopt;

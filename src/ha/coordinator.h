@@ -66,6 +66,7 @@ class Coordinator {
   struct OperatorTakeover {
     TakeoverRequest request;
     std::optional<Result<TakeoverResult>> result;
+    bool was_attempted = false;
   };
 
   Task<> run_roles();

@@ -169,18 +169,30 @@ std::optional<TakeoverRequest> Standby::decide_takeover() {
     return std::nullopt;
   }
   if (now < next_attempt_time_ || !node_.check_pool_created(record_) || !partner_wait_ ||
-      lacks_partner_shelf_versions()) {
-    return std::nullopt;
-  }
-  if (takeover_deferral_.should_wait(/*has_failed=*/takeover_error_.has_value()) &&
-      !is_mutation_enabled("takeover-deferral")) {
-    record_probe("standby.waits_for_partner_takeover");
+      lacks_partner_shelf_versions() || should_wait_for_partner_attempt()) {
     return std::nullopt;
   }
   std::optional<TakeoverRequest> request = decide_takeover_of_slow_owner();
   if (!request) request = decide_takeover_of_unserved_pool();
   if (request) takeover_deferral_.record_own_attempt();
   return request;
+}
+
+bool Standby::try_start_repeated_attempt() {
+  if (node_.runtime.get_time() < next_attempt_time_ || should_wait_for_partner_attempt()) {
+    return false;
+  }
+  takeover_deferral_.record_own_attempt();
+  return true;
+}
+
+bool Standby::should_wait_for_partner_attempt() const {
+  if (!takeover_deferral_.should_wait(/*has_failed=*/takeover_error_.has_value()) ||
+      is_mutation_enabled("takeover-deferral")) {
+    return false;
+  }
+  record_probe("standby.waits_for_partner_takeover");
+  return true;
 }
 
 std::optional<TakeoverRequest> Standby::decide_takeover_of_unserved_pool() {

@@ -22,6 +22,10 @@ class Standby {
   // Returns a request if the last poll shows that this controller should take the pool now.
   [[nodiscard]] std::optional<TakeoverRequest> decide_takeover();
 
+  // For a further attempt of an operator's takeover. Returns false while an automatic one would
+  // wait for its retry delay or for the partner's attempt.
+  [[nodiscard]] bool try_start_repeated_attempt();
+
   // The time until the next poll is due, if nothing changes.
   [[nodiscard]] Duration get_poll_delay() const;
 
@@ -67,6 +71,7 @@ class Standby {
   [[nodiscard]] Status evaluate_partner_wait(const proto::MailboxRecord& record) const;
   [[nodiscard]] Status check_shelves(const proto::MailboxRecord& record) const;
   Task<Status> evaluate_readiness(const proto::MailboxRecord& record);
+  [[nodiscard]] bool should_wait_for_partner_attempt() const;
   [[nodiscard]] std::optional<std::string> decide_as_owner();
   [[nodiscard]] std::optional<std::string> find_reason_as_partner() const;
   [[nodiscard]] std::optional<TakeoverRequest> decide_takeover_of_slow_owner();

@@ -26,7 +26,7 @@ class TakeoverDeferral {
   void record_partner_attempt(const std::optional<PartnerAttempt>& attempt, TimePoint now);
   // has_failed is true if this controller's last attempt has failed for a persistent reason.
   [[nodiscard]] bool should_wait(bool has_failed) const;
-  // This controller starts an automatic takeover.
+  // This controller starts an attempt for which should_wait() was consulted.
   void record_own_attempt();
   // Call when either controller has finished a takeover.
   void reset_timeouts();

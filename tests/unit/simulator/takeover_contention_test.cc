@@ -59,6 +59,24 @@ TEST(TakeoverContentionTest, AnOwnerWithAGapDoesNotPreemptTheAcceptanceOfDataLos
   }
 }
 
+TEST(TakeoverContentionTest, OperatorRequestsOnBothControllersFinishAfterFewAttempts) {
+  for (uint64_t seed = 0; seed < kVariantCount; ++seed) {
+    Scenario scenario(seed, kNoMutation);
+    set_shelf_path_delay(scenario, scenario.owner, 20ms);
+    set_shelf_path_delay(scenario, scenario.partner, 20ms);
+    get_test_hooks().probe_counts.clear();
+    const Task<Status> partner_request = scenario.cluster.take_over_from_disk_log(1);
+    scenario.run_until_probe("owner.reservation_conflict");
+    const Status status = scenario.world.run_task(scenario.cluster.take_over_from_disk_log(0));
+    EXPECT_TRUE(status) << "seed " << seed << ": " << status.error().message;
+    scenario.world.run_for(3s);
+    EXPECT_NE(scenario.cluster.find_owner(), std::nullopt) << "seed " << seed;
+    EXPECT_LE(get_test_hooks().probe_counts["takeover.started"], 8) << "seed " << seed;
+    scenario.network.set_all_conditions({});
+    EXPECT_EQ(scenario.finish_run().violation, std::nullopt) << "seed " << seed;
+  }
+}
+
 TEST(TakeoverContentionTest, AFencedOwnerReplacesADeadPartnerPromptly) {
   for (const bool is_power_loss : {false, true}) {
     Scenario scenario(0, kNoMutation);
