@@ -209,9 +209,7 @@ Attempt Scheduler::try_start_request(QueuedRequest& request, VolumeLimit* limit,
   }
 
   // 3. The journal's drain rate, and a move of the volume.
-  // The refusal of a suspended write lets its client repeat it as one that can be deferred.
-  if (dependencies_.state.get_imports().is_volume_suspended(context.request.volume_id) &&
-      !is_write_suspended(context.request)) {
+  if (must_wait_for_import(context.request)) {
     if (!is_deferrable_io(context.request)) return {Attempt::kSleep, now + kSuspensionPollInterval};
     // A wait here would stall the other volumes of the session. See check_limit().
     dependencies_.replies.send_immediate_reply(context,
@@ -251,6 +249,12 @@ bool Scheduler::is_write_suspended(const HostRequest& request) const {
   return is_block_change(request.opcode) &&
          !dependencies_.state.get_access().get_writer_sessions().check_write(
              request.client_id, request.sequence_number);
+}
+
+// The refusal of a suspended write lets its client repeat it as one that can be deferred.
+bool Scheduler::must_wait_for_import(const HostRequest& request) const {
+  return dependencies_.state.get_imports().is_volume_suspended(request.volume_id) &&
+         !is_write_suspended(request);
 }
 
 std::optional<Attempt> Scheduler::check_journal(const QueuedRequest& request, bool is_overtaking,

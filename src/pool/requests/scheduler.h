@@ -73,6 +73,7 @@ class Scheduler {
   // For a request that its limit allows. is_arrival means that it is not in the queue.
   Attempt try_start_request(QueuedRequest& request, VolumeLimit* limit, bool is_arrival);
   [[nodiscard]] bool is_write_suspended(const HostRequest& request) const;
+  [[nodiscard]] bool must_wait_for_import(const HostRequest& request) const;
   std::optional<Attempt> check_journal(const QueuedRequest& request, bool is_overtaking,
                                        bool is_bulk);
   AdmissionResult execute_request(const QueuedRequest& request, const RequestCost& cost);
