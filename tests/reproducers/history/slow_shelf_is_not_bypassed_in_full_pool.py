@@ -1,5 +1,5 @@
 # Known issue: shows in some runs.
-# Extended: it takes over a minute.
+# Extended: it takes over 40 s.
 """One slow shelf is bypassed, and must not pause hosts for over 15 s.
 
 The bypass writes narrow stripes, and ends once live blocks fill half of the segments. The pool then

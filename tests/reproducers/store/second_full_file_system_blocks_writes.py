@@ -1,5 +1,5 @@
 # Known issue: shows in some runs.
-# Extended: it takes over a minute.
+# Extended: it takes over 40 s.
 """With sparse disks, writes that a shelf's full file system blocks resume once a volume is deleted.
 
 That holds only once. The shelves give up their spare files at the first deletion, and cannot
