@@ -134,6 +134,7 @@ def test_one_log_disk_is_lost_with_the_power(
         path.with_suffix(".old").rename(path)
     pair.throttle_shelves("0")
     pair.start_nodes(*SHELVES, *CONTROLLERS)
+    # No pool waits for a log disk that its record excludes, as it can a throttled one.
     pair.cluster.continue_without(OWNER, is_wait_required=False)
     pair.restore_redundancy()
     load.verify(is_service_promised=False)

@@ -105,6 +105,9 @@ def test_longest_hang_delay_stays_within_the_budget(
 def test_frozen_or_silent_owner_is_never_waited_for(
         pair: IsolatedPair, load: RecordedLoad, suffixes: list[str]) -> None:
     hang_owners(pair, hang_count=4, seconds=0.7)  # Both controllers would now wait for a hang.
+    for _ in range(8):  # A hang that the heartbeats detect before the watchdog adds no delay.
+        if not list_delays(pair):
+            hang_owners(pair, hang_count=1, seconds=0.7)
     pair.restore_redundancy()
     delays = list_delays(pair)
     for _ in range(4):
