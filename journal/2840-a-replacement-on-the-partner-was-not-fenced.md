@@ -11,4 +11,3 @@ inherited the claim at once. The original returned and overwrote the replacement
 **Test.** `clients/replacement_on_partner_leaves_original_unfenced.py` and `InitiatorClaimRulesTest`.
 
 **Cost.** A machine whose second address changed while it was not connected to the owner waits up to 10 s after a takeover. It then [keeps its first address](2843-one-changed-address-failed-a-host.md) only if it had logged out.
-If the partner has seen the holder with several addresses, a new one still inherits the claim.

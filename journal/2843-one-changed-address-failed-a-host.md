@@ -16,3 +16,4 @@ Without a logout, no node can tell these histories apart, so the fence stays:
 `original_on_partner_overwrites_replacement.py`. `InitiatorClaimRulesTest` has the table.
 
 **Cost.** History 1 needs `volume unfence`, which b565d36 did not. So does a logout that the controller has forgotten in a restart.
+`address_change_without_logout_fails_host.py` and `partner_address_change_without_logout_fails_host.py` show that, and are expected to fail.

@@ -21,6 +21,7 @@ bool may_be_other_path(const WriterIdentity& holder, const WriterIdentity& write
 
 void remove_partner_path(proto::WriterIdentity& identity) {
   identity.clear_partner_boot_id();
+  identity.clear_ambiguous_boot_ids();
   identity.clear_logout_id();
   identity.clear_partner_logout_id();
 }
@@ -29,7 +30,29 @@ void remove_partner_path(proto::WriterIdentity& identity) {
 
 void WriterIdentity::merge_partner_boot_id(uint64_t observed_boot_id) {
   if (observed_boot_id == 0 || observed_boot_id == partner_boot_id) return;
-  partner_boot_id = partner_boot_id == 0 ? observed_boot_id : kAmbiguousBootId;
+  if (partner_boot_id == 0) {
+    partner_boot_id = observed_boot_id;
+    return;
+  }
+  ambiguous_boot_ids = list_partner_boot_ids();
+  partner_boot_id = kAmbiguousBootId;
+  std::erase(ambiguous_boot_ids, observed_boot_id);
+  if (ambiguous_boot_ids.size() >= kMaxAmbiguousBootIdCount) {
+    ambiguous_boot_ids.erase(ambiguous_boot_ids.begin());
+  }
+  ambiguous_boot_ids.push_back(observed_boot_id);
+}
+
+void WriterIdentity::merge_earlier_partner_boot_ids(const std::vector<uint64_t>& earlier_boot_ids) {
+  const std::vector<uint64_t> later_boot_ids = list_partner_boot_ids();
+  partner_boot_id = 0;
+  ambiguous_boot_ids.clear();
+  for (const uint64_t path_boot_id : earlier_boot_ids) merge_partner_boot_id(path_boot_id);
+  for (const uint64_t path_boot_id : later_boot_ids) merge_partner_boot_id(path_boot_id);
+}
+
+std::vector<uint64_t> WriterIdentity::list_partner_boot_ids() const {
+  return has_known_partner_path() ? std::vector<uint64_t>{partner_boot_id} : ambiguous_boot_ids;
 }
 
 WriterIdentity WriterIdentity::get_boot_scope() const {
@@ -48,9 +71,11 @@ WriterIdentity WriterIdentity::get_machine_scope() const {
   return get_boot_scope().get_gateway_scope();
 }
 
-WriterIdentity WriterIdentity::get_partner_path() const {
+WriterIdentity WriterIdentity::get_partner_path(uint64_t path_boot_id) const {
   WriterIdentity path = *this;
-  std::swap(path.boot_id, path.partner_boot_id);
+  path.boot_id = path_boot_id;
+  path.partner_boot_id = boot_id;
+  path.ambiguous_boot_ids.clear();
   std::swap(path.logout_id, path.partner_logout_id);
   path.controller_mask ^= kBothControllersMask;
   return path;
@@ -101,11 +126,12 @@ bool has_wildcard_address_match(const WriterIdentity& holder, const WriterIdenti
 }
 
 bool replaces_partner_path(const WriterIdentity& holder, const WriterIdentity& writer) {
-  return holder.has_known_partner_path() && holder.has_same_machine(writer) &&
+  const std::vector<uint64_t> partner_boot_ids = holder.list_partner_boot_ids();
+  return !partner_boot_ids.empty() && holder.has_same_machine(writer) &&
          holder.host_identifier_digest != 0 &&
          holder.host_identifier_digest == writer.host_identifier_digest &&
          (holder.controller_mask ^ writer.controller_mask) == kBothControllersMask &&
-         writer.boot_id != holder.boot_id && writer.boot_id != holder.partner_boot_id;
+         writer.boot_id != holder.boot_id && writer.boot_id != partner_boot_ids.back();
 }
 
 uint64_t derive_writer_id(std::string_view text) {
@@ -162,6 +188,8 @@ proto::WriterIdentity encode_writer_identity(const WriterIdentity& identity) {
   message.set_partner_boot_id(identity.partner_boot_id);
   message.set_logout_id(identity.logout_id);
   message.set_partner_logout_id(identity.partner_logout_id);
+  message.mutable_ambiguous_boot_ids()->Add(identity.ambiguous_boot_ids.begin(),
+                                            identity.ambiguous_boot_ids.end());
   return message;
 }
 
@@ -176,7 +204,9 @@ WriterIdentity decode_writer_identity(const proto::WriterIdentity& message) {
           .controller_mask = message.controller_mask(),
           .partner_boot_id = message.partner_boot_id(),
           .logout_id = message.logout_id(),
-          .partner_logout_id = message.partner_logout_id()};
+          .partner_logout_id = message.partner_logout_id(),
+          .ambiguous_boot_ids = {message.ambiguous_boot_ids().begin(),
+                                 message.ambiguous_boot_ids().end()}};
 }
 
 }  // namespace pairstore

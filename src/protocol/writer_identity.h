@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 #include "config/principal.h"
 #include "protocol/access.pb.h"
@@ -15,6 +16,8 @@ inline constexpr uint64_t kStockMachineId = 1;
 inline constexpr uint32_t kBothControllersMask = 0b11;
 // The partner_boot_id of an initiator that has had several. derive_writer_id() never returns it.
 inline constexpr uint64_t kAmbiguousBootId = 1;
+// Of one initiator. Beyond it, the oldest is forgotten.
+inline constexpr size_t kMaxAmbiguousBootIdCount = 8;
 
 // A field is empty or 0 if the client has not stated it. In the scope of a fence, such a field
 // matches every value.
@@ -37,9 +40,15 @@ struct WriterIdentity {
   // 0 if its controller knew of none.
   uint64_t logout_id = 0;
   uint64_t partner_logout_id = 0;
+  // If partner_boot_id is kAmbiguousBootId: the values that it has had, the most recent last.
+  std::vector<uint64_t> ambiguous_boot_ids;
 
   // Sets partner_boot_id, to kAmbiguousBootId if it has another value. Ignores 0.
   void merge_partner_boot_id(uint64_t observed_boot_id);
+  // The same, for values that were observed before those of this identity.
+  void merge_earlier_partner_boot_ids(const std::vector<uint64_t>& earlier_boot_ids);
+  // Returns every recorded boot_id of the path to the other controller, the most recent last.
+  [[nodiscard]] std::vector<uint64_t> list_partner_boot_ids() const;
 
   [[nodiscard]] bool is_administrator() const { return host_name == kAdministratorHostName; }
   [[nodiscard]] bool is_anonymous() const { return machine_name.empty(); }
@@ -51,8 +60,9 @@ struct WriterIdentity {
   [[nodiscard]] WriterIdentity get_boot_scope() const;
   [[nodiscard]] WriterIdentity get_gateway_scope() const;
   [[nodiscard]] WriterIdentity get_machine_scope() const;
-  // Returns this initiator as the other controller sees it. Requires has_known_partner_path().
-  [[nodiscard]] WriterIdentity get_partner_path() const;
+  // Returns this initiator as the other controller sees it. path_boot_id is one of
+  // list_partner_boot_ids().
+  [[nodiscard]] WriterIdentity get_partner_path(uint64_t path_boot_id) const;
 
   // False if either is anonymous.
   [[nodiscard]] bool has_same_machine(const WriterIdentity& other) const;
@@ -86,7 +96,7 @@ WriterMatch compare_writers(const WriterIdentity& holder, std::string_view holde
 bool has_wildcard_address_match(const WriterIdentity& holder, const WriterIdentity& writer);
 
 // True for two initiators with one Host Identifier, if writer uses the controller that has seen
-// holder's partner path, and that path had another address.
+// holder's partner path, and that path last had another address.
 bool replaces_partner_path(const WriterIdentity& holder, const WriterIdentity& writer);
 
 // Returns a value other than 0 and kStockMachineId that is specific to pairstore and does not

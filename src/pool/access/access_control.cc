@@ -602,6 +602,7 @@ void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access
     if (writer.has_identity() && !access.has_same_controllers()) {
       writer.mutable_identity()->clear_controller_mask();
       writer.mutable_identity()->clear_partner_boot_id();
+      writer.mutable_identity()->clear_ambiguous_boot_ids();
     }
     const WriterIdentity identity = get_stored_identity(writer, writer.name());
     if (has_typed_writers()) {

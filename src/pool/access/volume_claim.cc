@@ -159,7 +159,7 @@ WriterIdentity VolumeClaim::refine_identity(ClaimRules rules, const WriterSessio
         identity.logout_id = earlier.logout_id;
         identity.partner_logout_id = earlier.partner_logout_id;
       }
-      identity.merge_partner_boot_id(earlier.partner_boot_id);
+      identity.merge_earlier_partner_boot_ids(earlier.list_partner_boot_ids());
     }
     if (earlier.host_identifier_digest != writer.identity.host_identifier_digest) {
       identity.host_identifier_digest = 0;
@@ -313,10 +313,20 @@ VolumeClaim::Writer& VolumeClaim::insert_writer(ClaimRules rules, const WriterId
 void VolumeClaim::add_former_path(const WriterIdentity& holder, WriterIdentity& successor) {
   if (!holder.is_stock() || !successor.is_stock()) return;
   if (holder.controller_mask != 0 && !has_wildcard_address_match(holder, successor)) {
-    successor.merge_partner_boot_id(holder.boot_id);
+    successor.merge_earlier_partner_boot_ids({holder.boot_id});
   }
-  if (former_paths.size() >= kMaxFormerPathCount) former_paths.erase(former_paths.begin());
-  former_paths.push_back(holder);
+  const auto append_path = [this](const WriterIdentity& path) {
+    if (former_paths.size() >= kMaxFormerPathCount) former_paths.erase(former_paths.begin());
+    former_paths.push_back(path);
+  };
+  // The partner may have seen the holder's replacement while the holder still had a session.
+  const std::vector<uint64_t>& boot_ids = holder.ambiguous_boot_ids;
+  if (const auto own = std::ranges::find(boot_ids, successor.boot_id); own != boot_ids.end()) {
+    for (auto earlier = boot_ids.begin(); earlier != own; ++earlier) {
+      append_path(holder.get_partner_path(*earlier));
+    }
+  }
+  append_path(holder);
 }
 
 void VolumeClaim::exempt_partner_path(const WriterIdentity& initiator) {

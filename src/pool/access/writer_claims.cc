@@ -459,7 +459,9 @@ void WriterClaims::update_controller_mask(const WriterIdentity& identity) {
   for (auto& [volume_id, claim] : claims_) {
     if (auto node = claim.writers.extract(identity); !node.empty()) {
       node.key().controller_mask |= identity.controller_mask;
-      node.key().merge_partner_boot_id(identity.partner_boot_id);
+      for (const uint64_t boot_id : identity.list_partner_boot_ids()) {
+        node.key().merge_partner_boot_id(boot_id);
+      }
       node.key().logout_id = identity.logout_id;
       node.key().partner_logout_id = identity.partner_logout_id;
       claim.exempt_partner_path(node.key());
@@ -499,7 +501,10 @@ void WriterClaims::fence_holder(VolumeId volume_id, const WriterIdentity& holder
   } else if (has_strict_fences_ && replaces_partner_path(holder, successor->identity)) {
     // The successor may have kept the holder's other address. See exempt_partner_path().
     fence_clients(volume_id, holder.get_boot_scope(), exempt_id);
-    fence_scope(volume_id, holder.get_partner_path(), exempt_id);
+    for (const uint64_t boot_id : holder.list_partner_boot_ids()) {
+      if (boot_id == successor->identity.boot_id) continue;
+      fence_scope(volume_id, holder.get_partner_path(boot_id), exempt_id);
+    }
   } else if (holder.boot_id != 0 && successor->identity.boot_id != 0) {
     fence_scope(volume_id, holder.get_boot_scope(), exempt_id);
     if (!has_strict_fences_) get_mutable_claim(volume_id).merge_boot_fences(holder);

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A replacement that takes a volume fences the old boot, on either controller.
 
 An iSCSI host with two storage networks writes, changes its address on the second one, and is cut
@@ -7,6 +6,7 @@ partner has seen the original with two addresses, so the replacement passes for 
 nothing is fenced. The original returns, and its write of O succeeds.
 --control leaves the change of the address out.
 --early lets the replacement's login to the partner, before the takeover, be the second address.
+--giveback gives the pool back before the original returns.
 --nvme uses NVMe/TCP, with one Host Identifier.
 """
 
@@ -44,9 +44,14 @@ def run_case(stack, directory):
     assert replacement[1].write_sector("N") == "ok"
     for path in replacement:
         path.disconnect()
+    owner_index = 1
+    if "--giveback" in sys.argv:
+        cluster.wait_for_pools(takeover_possible=True)
+        cluster.run("giveback", "pair0-a", "--ignore-host-paths")
+        owner_index = 0
 
     original = host.connect_two_networks(10, 10 if IS_CONTROL or IS_EARLY else 11)
-    result = original[1].write_sector("O")
+    result = original[owner_index].write_sector("O")
     value = read_first_byte(stack, directory, cluster, "records")
     return value != "N", f"the replaced machine's write got {result!r}; the sector holds {value!r}"
 
