@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdio>
 #include <utility>
 
@@ -44,6 +45,7 @@ Status write_client_file(const std::string& path, const std::string& text) {
   std::remove(temporary_path.c_str());
   // The mode "x" refuses a symbolic link that another user has placed in a shared directory.
   std::FILE* file = std::fopen(temporary_path.c_str(), "wxe");
+  if (file == nullptr && errno == ENOENT) return {};
   if (file == nullptr) return make_errno_error("create", temporary_path);
   const bool is_written = std::fputs(text.c_str(), file) >= 0;
   if (std::fclose(file) != 0 || !is_written ||
