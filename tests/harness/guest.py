@@ -16,11 +16,7 @@ HOST_ADDRESS = "10.0.2.2"
 
 
 def make_qemu_command() -> list[str]:
-    """Return the command of Debian 13's QEMU, which uses the installed firmware.
-
-    QEMU 7.2 keeps stale translations of the int3 that the kernel inserts while it patches its
-    code, so a guest with several CPUs sometimes panics.
-    """
+    """Return the command of Debian 13's QEMU, which uses the installed firmware."""
     directory = unpack_debian_13_packages("qemu", ["qemu-system-x86"])
     return shlex.split(make_debian_13_command(directory, "bin/qemu-system-x86_64"))
 
@@ -51,8 +47,11 @@ class Guest:
                   ("/usr", kernel.directory, *shared_directories, self.input_directory)]
         self._channel, guest_channel = socket.socketpair()
         self._replies = self._channel.makefile("rb")
+        # With a thread for each CPU, QEMU can keep a stale translation of the int3 that the kernel
+        # inserts while it patches its code, and the guest panics.
         command = [
-            *command_prefix, *make_qemu_command(), "-accel", "tcg", "-cpu", "Westmere",
+            *command_prefix, *make_qemu_command(), "-accel", "tcg,thread=single",
+            "-cpu", "Westmere",
             "-smp", "2", "-m", "1G", "-nodefaults", "-display", "none", "-no-reboot",
             "-kernel", str(kernel.image_path), "-initrd", str(initramfs_path),
             "-append", "console=ttyS0 panic=-1 mitigations=off no_timer_check cryptomgr.notests "
