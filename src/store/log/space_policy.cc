@@ -108,12 +108,13 @@ SegmentWidth get_max_width(const SegmentArray& array, const SpaceDemand& demand)
 
 void choose_allocation_disks(const SegmentLog& log, const SpaceDemand& demand) {
   SegmentArray& array = log.get_array();
-  uint64_t data_blocks = demand.batch_blocks;
+  uint64_t live_blocks = 0;
   for (const auto& [segment_id, usage] : log.get_segments()) {
-    if (usage.holds_data()) data_blocks += usage.live_blocks;
+    if (usage.holds_data()) live_blocks += usage.live_blocks;
   }
+  array.select_allocation_slots(live_blocks * kBlockSize);
   // The free extents can all be on the omitted disks, and garbage collection needs some to start.
-  if (array.select_allocation_disks(data_blocks * kBlockSize) &&
+  if (array.select_allocation_disks((live_blocks + demand.batch_blocks) * kBlockSize) &&
       array.get_free_segment_count() < kMinFreeSegments) {
     array.select_allocation_disks(std::nullopt);
   }

@@ -80,6 +80,15 @@ size_t ExtentAllocator::count_shelf_segments(std::vector<size_t> free_counts) co
   return count;
 }
 
+bool ExtentAllocator::has_extents_outside(const DiskMask& disks) const {
+  for (size_t disk_index = 0; disk_index < disks_.size(); ++disk_index) {
+    if (!disks[disk_index] && disks_[disk_index].free_count < geometry_.extents_per_disk) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::vector<uint16_t> ExtentAllocator::list_free_extents(size_t disk_index,
                                                          size_t max_count) const {
   std::vector<uint16_t> extents;

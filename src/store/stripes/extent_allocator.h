@@ -24,6 +24,8 @@ class ExtentAllocator {
   // Returns the lowest number of disks of one shelf that get_free_segment_count() counts.
   [[nodiscard]] size_t get_min_shelf_disk_count(const DiskMask& counted_disks) const;
 
+  [[nodiscard]] bool has_extents_outside(const DiskMask& disks) const;
+
   // Returns the lowest free extents, at most max_count.
   [[nodiscard]] std::vector<uint16_t> list_free_extents(size_t disk_index, size_t max_count) const;
 

@@ -142,9 +142,14 @@ class ErasureCodedSegmentArray final : public SegmentArray {
   void set_priority(double priority) override { writer_.set_priority(priority); }
   void defer_writes(Duration duration) override { writer_.defer_writes(duration); }
 
+  void select_allocation_slots(uint64_t live_bytes) override {
+    // The margin keeps a pool that is merely full from counting as overcommitted.
+    table_.select_allocation_slots(live_bytes - (live_bytes / 8) > get_max_capacity_bytes());
+  }
+
   bool select_allocation_disks(std::optional<uint64_t> used_bytes) override {
     const size_t disk_count = table_.get_min_shelf_disk_count();
-    const bool can_omit_disks = disk_count < disks_.count_complete_slots();
+    const bool can_omit_disks = disk_count < table_.count_allocation_slots();
     // This spends the parity reserve: degraded segments would not survive the loss of a shelf.
     const bool has_space =
         used_bytes && get_default_data_disk_size(

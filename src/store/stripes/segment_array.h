@@ -141,6 +141,9 @@ class SegmentArray : public DiskManager, public BlockSource {
   virtual void set_priority(double priority) = 0;
   // See Store::defer_writes().
   virtual void defer_writes(Duration duration) = 0;
+  // Earlier releases counted empty slots as capacity. Such slots count as unusable disks while a
+  // segment has an extent in one, or while live_bytes of host data do not fit without them.
+  virtual void select_allocation_slots(uint64_t live_bytes) = 0;
   // A shelf with a usable disk for each column omits its unusable disks from new segments and from
   // get_free_segment_count(), but only while its usable disks suffice for used_bytes of host data.
   // Without used_bytes they never suffice. Returns true if disks are omitted.

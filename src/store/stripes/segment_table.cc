@@ -9,8 +9,23 @@ void SegmentTable::set_geometry(Geometry geometry) {
   allocator_ = ExtentAllocator(geometry);
 }
 
+void SegmentTable::update_allocator_disks() {
+  allocator_.set_disks(disks_.get_disk_count(),
+                       uses_empty_slots_ ? ~DiskMask() : disks_.get_installed_disks());
+}
+
+void SegmentTable::select_allocation_slots(bool is_overcommitted) {
+  uses_empty_slots_ =
+      is_overcommitted || allocator_.has_extents_outside(disks_.get_installed_disks());
+  update_allocator_disks();
+}
+
+size_t SegmentTable::count_allocation_slots() const {
+  return uses_empty_slots_ ? disks_.get_disk_count() / kShelfCount : disks_.count_complete_slots();
+}
+
 void SegmentTable::handle_disk_change() {
-  allocator_.set_disks(disks_.get_disk_count(), disks_.get_installed_disks());
+  update_allocator_disks();
   for (const auto& [segment_id, segment] : segments_) apply_invalidations(*segment);
   handle_row_count_change();
 }
@@ -32,8 +47,7 @@ std::vector<uint16_t> SegmentTable::choose_disks_among(const DiskMask& candidate
 }
 
 bool SegmentTable::is_allocation_degraded() const {
-  return allows_degraded_allocation_ &&
-         get_min_shelf_disk_count() < disks_.count_complete_slots() &&
+  return allows_degraded_allocation_ && get_min_shelf_disk_count() < count_allocation_slots() &&
          disks_.count_columns(disks_.get_usable_disks()) >
              kShelfMajority * geometry_.columns_per_shelf;
 }

@@ -38,6 +38,10 @@ class SegmentTable {
   [[nodiscard]] size_t get_min_shelf_disk_count() const {
     return allocator_.get_min_shelf_disk_count(disks_.get_usable_disks());
   }
+  // Empty slots count as unusable disks if is_overcommitted, or if a segment has an extent in one.
+  // Otherwise the allocator ignores them.
+  void select_allocation_slots(bool is_overcommitted);
+  [[nodiscard]] size_t count_allocation_slots() const;
   // While is_enabled, new segments also take extents of unusable disks that they could omit.
   void set_degraded_allocation(bool is_enabled) { allows_degraded_allocation_ = is_enabled; }
   [[nodiscard]] std::vector<uint16_t> list_free_extents(size_t disk_index, size_t max_count) const {
@@ -60,6 +64,7 @@ class SegmentTable {
   void handle_row_count_change() { degraded_bytes_.reset(); }
 
  private:
+  void update_allocator_disks();
   [[nodiscard]] bool is_allocation_degraded() const;
   // Returns the emptiest disks, usable or not, for a full-width segment that has at least one
   // parity column on a usable disk. The result is empty if there is no such segment.
@@ -74,6 +79,7 @@ class SegmentTable {
   Geometry geometry_;
   ExtentAllocator allocator_;
   bool allows_degraded_allocation_ = false;
+  bool uses_empty_slots_ = false;
   ErasureCodes codes_;
   SegmentMap segments_;
   mutable std::optional<uint64_t> degraded_bytes_;

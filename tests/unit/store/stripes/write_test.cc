@@ -310,6 +310,31 @@ TEST_F(StripeWriteTest, SlotCountsOnceEveryShelfHasADiskInIt) {
   EXPECT_GT(array_->get_free_segment_count(), free_count);
 }
 
+TEST_F(StripeWriteTest, EmptySlotsAreAllocatedOnlyInAnOvercommittedPool) {
+  commit_blocks(1);
+  const uint64_t capacity_bytes = array_->get_max_capacity_bytes();
+  const size_t free_count = array_->get_free_segment_count();
+  const auto count_free_segments = [&](uint64_t live_bytes) {
+    array_->select_allocation_slots(live_bytes);
+    std::ignore = array_->select_allocation_disks(std::nullopt);
+    return array_->get_free_segment_count();
+  };
+  disks_.replace_disk({0, 2});
+  disks_.replace_disk({1, 2});
+  EXPECT_EQ(count_free_segments(capacity_bytes), free_count);
+  EXPECT_GT(count_free_segments(capacity_bytes * 5 / 4), free_count);
+  EXPECT_EQ(array_->get_max_capacity_bytes(), capacity_bytes);
+  EXPECT_EQ(count_free_segments(capacity_bytes), free_count);
+
+  SegmentDescriptor descriptor = descriptors_[1];
+  for (SegmentColumn& column : descriptor.columns) ++column.extent_index;
+  for (SegmentColumn& column : descriptor.columns) {
+    if (column.disk_index == 2) column.disk_index += 2 * kShelfCount;  // The empty slot.
+  }
+  ASSERT_TRUE(array_->restore_segment(2, descriptor));
+  EXPECT_GT(count_free_segments(0), free_count);
+}
+
 TEST_F(StripeWriteTest, InvalidStateAndDescriptorsAreRefused) {
   commit_blocks(1);
   EXPECT_EQ(array_->restore_segment(2, descriptors_[1]).error().code, ErrorCode::kCorruption);
