@@ -17,6 +17,8 @@ constexpr uint64_t kReservedBytes = kBlockSize;
 // The disk log pads each request's records to a block.
 constexpr uint64_t kMaxDeletionReserveBytes = 16 * kBlockSize;
 constexpr uint64_t kDeletionReserveDivisor = 64;
+// One ObservedRange record, and the padding of the group before it.
+constexpr uint64_t kReadReserveBytes = 2 * kBlockSize;
 
 // A record of a few bytes can leave two blocks for the checkpoint to complete.
 uint64_t get_generation_size(const JournalGeneration& generation, uint64_t end_offset) {
@@ -95,7 +97,13 @@ bool JournalWriter::has_space(uint64_t payload_size, bool is_for_deletion) const
       is_for_deletion
           ? 0
           : std::min(kMaxDeletionReserveBytes, ring_.get_capacity() / kDeletionReserveDivisor);
-  return ring_.get_append_size(payload_size) + reserve_bytes <= get_available_bytes();
+  const uint64_t read_reserve_bytes = state_.get_comparisons().is_empty() ? 0 : kReadReserveBytes;
+  return ring_.get_append_size(payload_size) + reserve_bytes + read_reserve_bytes <=
+         get_available_bytes();
+}
+
+bool JournalWriter::has_space_for_read(uint64_t payload_size) const {
+  return ring_.get_append_size(payload_size) <= get_available_bytes();
 }
 
 uint64_t JournalWriter::get_checkpoint_size() const {

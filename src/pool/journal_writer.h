@@ -17,6 +17,8 @@ class JournalWriter {
   // If false, a sealed generation exists, whose checkpoint will free space.
   // The last part of the ring is only for deletions, which may be what lets checkpoints succeed.
   [[nodiscard]] bool has_space(uint64_t payload_size, bool is_for_deletion = false) const;
+  // For the record that a read waits for. It has a reserve that not even deletions can use.
+  [[nodiscard]] bool has_space_for_read(uint64_t payload_size) const;
 
   // The backlog that the next checkpoint removes, and at least that of one full generation.
   [[nodiscard]] uint64_t get_checkpoint_size() const;

@@ -109,8 +109,7 @@ bool RetryGuard::try_record_read(const HostRequest& request) {
     return true;
   }
   JournalWriter& writer = dependencies_.writer;
-  if (dependencies_.sessions.is_paused() ||
-      !writer.has_space(kMaxRecordBytes, /*is_for_deletion=*/true)) {
+  if (dependencies_.sessions.is_paused() || !writer.has_space_for_read(kMaxRecordBytes)) {
     return false;
   }
   proto::JournalCommand command;
