@@ -288,10 +288,10 @@ Task<Result<JournalPosition>> merge_and_repair_copies(const NodeContext& node,
         co_await merge_and_splice_copies(node, record, copies, targets, required_index);
     if (!merged) co_return forward_error(merged);
     const JournalPosition required = targets[ring.contains(targets.front()) ? 0 : required_index];
-    if ((has_current_id && has_acknowledged_records(node)) || !ring.contains(required)) {
-      co_return required;
-    }
-    const bool is_repaired = co_await try_repair_log_tails(node, record, log_disks, required);
+    const bool has_gap = !ring.contains(required);
+    if (!has_gap && has_current_id && has_acknowledged_records(node)) co_return required;
+    const JournalPosition start = has_gap ? ring.get_head() : required;
+    const bool is_repaired = co_await try_repair_log_tails(node, record, log_disks, start);
     if (!is_repaired) co_return required;
     record_probe("recovery.repaired_from_parity");
   }

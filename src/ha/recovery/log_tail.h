@@ -37,7 +37,7 @@ Task<Status> check_log_tail(const NodeContext& node, const proto::MailboxRecord&
                             PartnerJournal partner_journal, bool may_omit_copies);
 
 // Repairs each log disk's copy of the group after the head of the replica's ring, and returns true
-// if one has changed. required is as for check_log_tail().
+// if one has changed. required is as for check_log_tail(), or that head if the ring ends before it.
 Task<bool> try_repair_log_tails(const NodeContext& node, const proto::MailboxRecord& record,
                                 LogDisks& disks, JournalPosition required);
 

@@ -156,10 +156,11 @@ def check_acknowledged_write(cluster, expected_data, timeout_seconds=15):
     )
 
 
-def check_write_after_log_damage(length, list_damaged_sectors):
+def check_write_after_log_damage(length, list_damaged_sectors, requires_repair=False):
     """Cut all power after a write of length bytes, and return check_acknowledged_write().
 
     list_damaged_sectors(disk_index) returns the indexes of the record's sectors to overwrite.
+    With requires_repair, an offline pool and a read error are bugs too.
     """
     with start_cluster() as cluster:
         cluster.create_volume(VOLUME)
@@ -173,6 +174,12 @@ def check_write_after_log_damage(length, list_damaged_sectors):
                 sector_offset = (offset // SECTOR_SIZE + index) * SECTOR_SIZE
                 overwrite_file_range(path, sector_offset, os.urandom(SECTOR_SIZE))
         cluster.run_dev("start", *reversed(nodes))
+        if requires_repair:
+            pool = wait_for_online_pool(cluster, 30)
+            if pool["state"] != "online":
+                return True, f"the pool stays {pool['state']}: {pool['reason']}"
+            if read_volume(cluster, length) is None:
+                return True, "the read fails with an error"
         return check_acknowledged_write(cluster, b"n" * length)
 
 

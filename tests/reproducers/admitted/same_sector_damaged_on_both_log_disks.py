@@ -1,5 +1,5 @@
-"""If every copy of a journal sector is damaged, that sector fails or the pool waits. Only
---accept-data-loss rolls back.
+"""After a power loss, a sector of the last write that is damaged on both log disks is rebuilt from
+its group's parity. The pool must go online and return that write.
 
 Case: every machine loses power right after a write is acknowledged, so neither journal's page is
 synced. The same 512-byte sector of the write's payload is damaged on both log disks, with different
@@ -16,4 +16,8 @@ def list_damaged_sectors(disk_index):
     return [2 + (2 * disk_index if IS_CONTROL else 0)]
 
 
-run_script(lambda: check_write_after_log_damage(BLOCK_SIZE, list_damaged_sectors), attempt_count=3)
+def run_case():
+    return check_write_after_log_damage(BLOCK_SIZE, list_damaged_sectors, requires_repair=True)
+
+
+run_script(run_case, attempt_count=3)
