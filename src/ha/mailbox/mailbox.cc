@@ -21,10 +21,49 @@ bool is_same_shelf_session(const std::optional<proto::ShelfState>& first,
   return first && second && first->session_token() == second->session_token();
 }
 
+ShelfStates list_reserved_states(const ShelfReservation& reservation) {
+  ShelfStates states;
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    states[index] = reservation.get_shelf_state(index);
+  }
+  return states;
+}
+
 // No voter's record may be overwritten if it is the only evidence of a commit.
 Status check_shelf_receipts(const NodeContext& node, const proto::MailboxRecord& record,
                             const ShelfStates& states) {
   return update_missing_commit(node, record, list_shelf_receipts(states));
+}
+
+// True if the elected record lacks the commit of another shelf or of journal, and the shelf that
+// could outvote it has not answered.
+bool is_deciding_shelf_absent(const MailboxQuorum& quorum, const ShelfStates& states,
+                              const JournalRegion& journal) {
+  return std::ranges::any_of(states, [](const auto& state) { return !state; }) &&
+         (count_shelves_of_other_history(quorum.record, states) > 0 ||
+          is_of_other_history(quorum.record, journal.get_receipt(ReceiptSlot::kLastCommit)));
+}
+
+// If two shelves hold different histories, a higher epoch does not show which one was served last.
+// The record then needs a second voter of its history, or a controller that has served it.
+Status check_elected_history(const MailboxQuorum& quorum, const ShelfStates& states,
+                             const NodeContext& node) {
+  const CommitReceipt& last_commit = node.replica.journal.get_receipt(ReceiptSlot::kLastCommit);
+  if (last_commit.lsn != 0 && last_commit.epoch >= make_shelf_receipt(0, quorum.record).epoch &&
+      !is_commit_missing(quorum.record, last_commit)) {
+    return {};
+  }
+  for (size_t index = 0; index < kShelfCount; ++index) {
+    const auto& state = states[index];
+    if (state && quorum.voters[index] && quorum.voters.count() == kShelfMajority &&
+        is_of_other_history(quorum.record, make_shelf_receipt(index, *state))) {
+      return make_error(ErrorCode::kUnavailable,
+                        "no shelf majority: {} holds another history than the other voting shelf; "
+                        "start the third shelf, or restore its files",
+                        node.shelves[index]->get_name());
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -56,9 +95,7 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch, bool accept_data_loss) 
   ShelfStates states;
   Result<MailboxQuorum> quorum;
   const auto has_quorum = [&] {
-    for (size_t index = 0; index < kShelfCount; ++index) {
-      states[index] = reservation_.get_shelf_state(index);
-    }
+    states = list_reserved_states(reservation_);
     quorum =
         find_mailbox_quorum(pool_, states, journal_.get_shelf_versions(), journal_.get_pool_uuid());
     return quorum.has_value();
@@ -73,6 +110,9 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch, bool accept_data_loss) 
   co_await condition_.wait_until(
       [&] { return !has_quorum() || !is_newer_record_pending(quorum->record); },
       settings.shelf_timeout);
+  co_await condition_.wait_until(
+      [&] { return !has_quorum() || !is_deciding_shelf_absent(*quorum, states, journal_); },
+      settings.shelf_timeout);
   if (!quorum) co_return forward_error(quorum);
   const Status status = co_await confirm_reservations(quorum->voters);
   if (!status) {
@@ -85,6 +125,7 @@ Task<Status> Mailbox::adopt_record(Epoch observed_epoch, bool accept_data_loss) 
   accepts_data_loss_ = accept_data_loss;
   const Status complete = check_shelf_receipts(node_, quorum->record, states);
   if (!complete && !accept_data_loss) co_return complete;
+  if (Status elected = check_elected_history(*quorum, states, node_); !elected) co_return elected;
 
   record_ = std::move(quorum->record);
   if (record_.epoch() == 0) {

@@ -63,8 +63,10 @@ Task<Result<proto::MailboxRecord>> MailboxReader::read_record() {
                            "files, and restart them",
                            journal_->get_journal_id());
     }
-    // The last shelf to reply may be the only one that holds the journal's pool.
-    if (quorum && (origin == JournalOrigin::kSamePool || round->pending_count == 0)) {
+    // The last shelf to reply may be the only one that holds the journal's pool, or may outvote the
+    // elected record.
+    if (quorum && (round->pending_count == 0 ||
+                   (origin == JournalOrigin::kSamePool && !is_history_disputed(quorum->record)))) {
       proto::MailboxRecord record = find_newest_record(std::move(quorum->record));
       for (size_t index = 0; index < kShelfCount; ++index) {
         shelves_[index]->set_identity(make_shelf_identity(record, index));

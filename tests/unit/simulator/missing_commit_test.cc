@@ -125,6 +125,12 @@ class RestoredNodesTest : public MissingCommitTest {
 
   void check_returning_shelf(size_t lost_handover_count) {
     write_after_handovers(lost_handover_count);
+    serve_backup_until_shelf_returns();
+    EXPECT_EQ(read_stored_record(cluster.get_shelf(2)).epoch(), 1 + lost_handover_count);
+    expect_recovery_by_command(0);
+  }
+
+  void serve_backup_until_shelf_returns() {
     kill_controllers();
     cluster.get_shelf(2).kill();
     for (const size_t index : {0, 1}) {
@@ -136,8 +142,6 @@ class RestoredNodesTest : public MissingCommitTest {
     world.run_for(5s);
     cluster.get_shelf(2).start();
     expect_offline_pool(0, cluster.get_shelf(2).get_name());
-    EXPECT_EQ(read_stored_record(cluster.get_shelf(2)).epoch(), 1 + lost_handover_count);
-    expect_recovery_by_command(0);
   }
 
   void check_restored_nodes(size_t lost_handover_count, size_t restart_count) {
@@ -210,6 +214,25 @@ TEST_P(RestoredNodesTest, APowerLossHasErasedThePartnersReceipt) {
 
 TEST_P(RestoredNodesTest, OnlyAShelfHasTheCommit) { check_returning_shelf(0); }
 TEST_P(RestoredNodesTest, OnlyAShelfHasAHigherEpoch) { check_returning_shelf(6); }
+
+TEST_P(RestoredNodesTest, TwoShelvesOfDifferentHistoriesElectNoRecord) {
+  // Shelf 0 misses the lost history, whose record therefore does not show it to be rolled back.
+  cluster.get_shelf(0).kill();
+  for (size_t index = 0; index < 6; ++index) {
+    world.run_for(5s);
+    ASSERT_TRUE(world.run_task(cluster.hand_over(index % kControllerCount)));
+  }
+  write_value(2);
+  world.run_for(1s);
+  serve_backup_until_shelf_returns();
+  const std::string served_record = read_stored_record(cluster.get_shelf(0)).SerializeAsString();
+  cluster.get_shelf(1).kill();
+  EXPECT_FALSE(world.run_task(cluster.accept_data_loss(0)));
+  EXPECT_TRUE(read_stored_record(cluster.get_shelf(0)).SerializeAsString() == served_record);
+  cluster.get_shelf(1).start();
+  world.run_for(5s);
+  expect_recovery_by_command(0);
+}
 
 TEST_P(RestoredNodesTest, OneOldNodeStopsNothing) {
   ASSERT_TRUE(world.run_task(cluster.hand_over(0)));
