@@ -6,7 +6,7 @@ applied write after the other process had read and overwritten it.
 **Cause.** The reconnect guard knew only of other boots.
 
 **Fix.** A client's record lists the digests of up to four writes whose replies it has not been seen to read, and beyond that stands for any
-write. Another process's write marks the record before it is submitted. Another attached writer of the boot counts as such a mark.
+write. Another process's write marks the record before it is submitted. A write of another attached writer of the boot counts as such a mark.
 After a reconnection, a marked process gets `EPERM` for those writes, or for all if the record stands for any.
 A first version without digests refused two idle QEMU processes after a crash, which the upgrade test forbids.
 

@@ -193,7 +193,8 @@ def test_drained_client_of_a_shared_volume_resumes_unless_its_host_was_unmapped(
 
 
 @pytest.mark.parametrize("write_count, is_reply_read", [(1, True), (1, False), (8, False)])
-@pytest.mark.parametrize("other_write", ["none", "before-crash", "after-crash", "other-gateway"])
+@pytest.mark.parametrize("other_write", ["none", "before-crash", "after-crash", "other-gateway",
+                                         "reading-gateway"])
 def test_client_may_not_resend_a_write_that_another_process_may_have_overwritten(
     cluster, start_on_socket, other_write, write_count, is_reply_read
 ):
@@ -215,11 +216,12 @@ def test_client_may_not_resend_a_write_that_another_process_may_have_overwritten
             wait_until(lambda: has_nonzero_field(gateway, DIGEST_COUNT_INDEX) != is_reply_read)
             run_other_process(gateway, "write" if other_write == "before-crash" else "read")
             gateway.process.kill()
-        if other_write == "other-gateway":
-            run_other_process(stack.enter_context(Gateway(cluster, ["data"])), "write")
+        if other_write.endswith("-gateway"):
+            run_other_process(stack.enter_context(Gateway(cluster, ["data"])),
+                              "write" if other_write == "other-gateway" else "read")
         with start_on_socket("data") as gateway:
             run_other_process(gateway, "write" if other_write == "after-crash" else "read")
-            is_admitted = is_reply_read or other_write == "none"
+            is_admitted = is_reply_read or other_write in ("none", "reading-gateway")
             with contextlib.nullcontext() if is_admitted else pytest.raises(nbd.Error):
                 gateway.connect("data").pwrite(bytes(BLOCK_SIZE), (write_count - 1) * BLOCK_SIZE)
 

@@ -55,7 +55,7 @@ std::string format_client_record(const ClientRecord& client, size_t connection_c
       client.writers.has_other_local_writer, client.may_be_overwritten,
       client.unconfirmed_digests.size());
   for (const uint64_t digest : client.unconfirmed_digests) line += fmt::format(" {}", digest);
-  return line + '\n';
+  return fmt::format("{} {}\n", line, client.writers.other_write_id);
 }
 
 // Reads the fields that follow the first nine.
@@ -70,6 +70,7 @@ void read_write_state(std::istream& file, ClientRecord& client) {
   for (uint64_t digest = 0; digest_count > 0 && file >> digest; --digest_count) {
     client.unconfirmed_digests.insert(digest);
   }
+  file >> client.writers.other_write_id;
 }
 
 // The files of earlier releases are not indexed, and are found only in the directory of own_path.
@@ -151,6 +152,11 @@ Result<uint64_t> ClientRegistry::add_connection(const std::vector<ClientRecord>&
                   [&client](const ClientRecord& record) { return record.usage > client.usage; });
     const auto replaced = std::ranges::max_element(earlier, {}, &ClientRecord::usage);
     is_file_current = is_file_current && replaced != earlier.end() && *replaced == client;
+    // After more writes than a record lists, a resend cannot be told from a new write.
+    if (replaced != earlier.end() && !replaced->unconfirmed_digests.empty() &&
+        !replaced->unconfirmed_digests.contains(nbd::kAnyWriteDigest)) {
+      expected_resends_.emplace(last_connection_id_, ExpectedResends{.record = *replaced});
+    }
     if (replaced != earlier.end() && --earlier_counts_[*replaced] == 0) {
       earlier_counts_.erase(*replaced);
     }
@@ -160,12 +166,14 @@ Result<uint64_t> ClientRegistry::add_connection(const std::vector<ClientRecord>&
   const Status status = is_file_current ? Status() : save_records();
   if (status) return last_connection_id_;
   connections_.erase(last_connection_id_);
+  expected_resends_.erase(last_connection_id_);
   earlier_counts_ = std::move(previous_counts);
   return forward_error(status);
 }
 
 Status ClientRegistry::remove_connection(uint64_t connection_id, bool may_reconnect) {
   sole_writer_ids_.erase(connection_id);
+  expected_resends_.erase(connection_id);
   if (!may_reconnect) {
     connections_.erase(connection_id);
     return save_records();
@@ -178,6 +186,7 @@ Status ClientRegistry::remove_connection(uint64_t connection_id, bool may_reconn
 
 Status ClientRegistry::close_idle_connection(uint64_t connection_id) {
   sole_writer_ids_.erase(connection_id);
+  expected_resends_.erase(connection_id);
   remove_exited_processes();
   while (const auto node = connections_.extract(connection_id)) {
     ClientRecord& client = node.mapped();
@@ -272,13 +281,46 @@ bool ClientRegistry::mark_overwritten_records(uint64_t writing_connection_id) {
     if (is_affected(client)) has_changed |= !std::exchange(client.may_be_overwritten, true);
     earlier_counts_[client] += count;
   }
+  for (auto& [connection_id, resends] : expected_resends_) {
+    resends.record.may_be_overwritten |= is_affected(resends.record);
+  }
   return has_changed;
+}
+
+Status ClientRegistry::admit_resend(uint64_t connection_id, uint64_t digest) {
+  const auto [begin, end] = expected_resends_.equal_range(connection_id);
+  for (auto entry = begin; entry != end; ++entry) {
+    entry->second.has_written = true;
+    ClientRecord& record = entry->second.record;
+    if (record.may_be_overwritten && record.unconfirmed_digests.contains(digest)) {
+      return nbd::make_resend_error();
+    }
+    record.unconfirmed_digests.erase(digest);
+  }
+  return {};
+}
+
+void ClientRegistry::update_expected_resends(const std::string& volume_name,
+                                             const WriterState& writers, TimePoint now) {
+  for (auto& [connection_id, resends] : expected_resends_) {
+    ClientRecord& record = resends.record;
+    if (record.volume_name != volume_name) continue;
+    record.may_be_overwritten |= may_other_local_writer_have_written(record.writers, writers);
+    if (resends.has_written) {
+      resends.expiry_time = std::min(resends.expiry_time, now + nbd::kResendPeriod);
+    }
+  }
+  std::erase_if(expected_resends_,
+                [now](const auto& entry) { return entry.second.expiry_time < now; });
 }
 
 Status ClientRegistry::record_write_activity(uint64_t connection_id,
                                              std::optional<uint64_t> digest) {
   const auto [begin, end] = connections_.equal_range(connection_id);
   if (begin == end) return {};
+  if (Status status = digest ? admit_resend(connection_id, *digest) : Status(); !status) {
+    return status;
+  }
   // The file need not change while it shows any write for another connection of the process.
   bool is_file_sufficient = false;
   for (const auto& [other_id, other] : connections_) {

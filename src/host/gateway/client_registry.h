@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/types.h"
 #include "host/gateway/writer_state.h"
 #include "runtime/linux/file_descriptor.h"
 
@@ -82,6 +83,9 @@ class ClientRegistry {
   uint64_t add_external_process(FileDescriptor pidfd);
   // See NegotiatedExport::record_write_activity.
   Status record_write_activity(uint64_t connection_id, std::optional<uint64_t> digest);
+  // Marks the expected resends that could undo a write of writers, and removes the expired ones.
+  void update_expected_resends(const std::string& volume_name, const WriterState& writers,
+                               TimePoint now);
   // Must precede the confirmation of the write replies that update_writer_state() reports.
   void begin_confirmation(const std::string& volume_name);
   // Gives the selected open connections this state, unless theirs is newer.
@@ -90,6 +94,15 @@ class ClientRegistry {
   [[nodiscard]] Status save_records() const;
 
  private:
+  // The writes that a reconnected client may still resend. Not stored in the file.
+  struct ExpectedResends {
+    ClientRecord record;  // The one that the connection has replaced.
+    bool has_written = false;
+    TimePoint expiry_time = TimePoint::max();
+  };
+
+  // Fails if digest is that of an expected resend which could undo another process's write.
+  Status admit_resend(uint64_t connection_id, uint64_t digest);
   // Returns the processes of a connection: its peer, and the parent of a proxy's child.
   [[nodiscard]] std::set<pid_t> list_process_ids(uint64_t connection_id) const;
   [[nodiscard]] bool is_other_process_writing(const ClientRecord& client) const;
@@ -101,7 +114,8 @@ class ClientRegistry {
   uint64_t boot_id_;
   // The number of interrupted connections with each record.
   std::map<ClientRecord, size_t> earlier_counts_;
-  std::multimap<uint64_t, ClientRecord> connections_;  // By connection ID.
+  std::multimap<uint64_t, ClientRecord> connections_;          // By connection ID.
+  std::multimap<uint64_t, ExpectedResends> expected_resends_;  // By connection ID.
   uint64_t last_connection_id_ = 0;
   // The connections beside which no other process has written since begin_confirmation().
   std::set<uint64_t> sole_writer_ids_;

@@ -27,6 +27,8 @@ constexpr std::string_view kPeerFileExtension = ".gateway";
 constexpr Duration kPeerRefreshInterval = std::chrono::milliseconds(100);
 // Of the reports in a file, and of those in memory. Further ones are lost.
 constexpr size_t kMaxReportCount = size_t{4} << 20;
+// Allocated ahead of the reports that have been read, so that reports fit into a full /dev/shm.
+constexpr off_t kReservedReportBytes = 16 * kKiB;
 constexpr int kMaxCreationAttemptCount = 8;
 
 // The owner of a file holds its flock(). Its peers append a WriteReport for each write.
@@ -83,7 +85,9 @@ void append_report(const FileDescriptor& file, WriteReport report, TimePoint now
 class PeerWriteFiles final : public nbd::PeerWrites {
  public:
   PeerWriteFiles(Clock& clock, std::filesystem::path path, FileDescriptor file)
-      : clock_(clock), path_(std::move(path)), file_(std::move(file)) {}
+      : clock_(clock), path_(std::move(path)), file_(std::move(file)) {
+    reserve_report_space();
+  }
   PeerWriteFiles(const PeerWriteFiles&) = delete;
   PeerWriteFiles& operator=(const PeerWriteFiles&) = delete;
 
@@ -171,6 +175,11 @@ class PeerWriteFiles final : public nbd::PeerWrites {
     constexpr auto kHeaderSize = static_cast<off_t>(sizeof(PeerFileHeader));
     std::ignore = fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, kHeaderSize,
                             read_offset_ - kHeaderSize);
+    reserve_report_space();
+  }
+
+  void reserve_report_space() {
+    std::ignore = fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, read_offset_, kReservedReportBytes);
   }
 
   void add_report(const WriteReport& report) {

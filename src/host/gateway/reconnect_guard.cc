@@ -22,8 +22,8 @@ constexpr pid_t kInitProcessId = 1;
 // True if a resend of the client's unconfirmed writes could undo a write from this machine.
 bool may_undo_local_write(const ClientRecord& earlier, const ClientRecord& current) {
   return current.usage == ClientUsage::kWriting &&
-         (earlier.may_be_overwritten || earlier.writers.has_other_local_writer ||
-          current.writers.has_other_local_writer);
+         (earlier.may_be_overwritten ||
+          may_other_local_writer_have_written(earlier.writers, current.writers));
 }
 
 // Returns an empty string if the volume is as the client left it.
@@ -164,8 +164,11 @@ class ReconnectGuard final : public nbd::ConnectionServer {
       const auto query = query_export(volume);
       const auto info = co_await query;
       if (!info || !is_attached_writer(gateway_, info->access())) continue;
+      const WriterState writers = make_writer_state(
+          gateway_, info->access(), info->writer_change_count(), info->last_writes());
       {
         const std::scoped_lock lock(registry_mutex_);
+        registry_.update_expected_resends(volume.name, writers, clock_.get_time());
         registry_.begin_confirmation(volume.name);
       }
       const auto confirmation = confirm_write_replies(export_index);
@@ -174,23 +177,22 @@ class ReconnectGuard final : public nbd::ConnectionServer {
         return connections.contains(connection_id) && connections.at(connection_id);
       };
       const std::scoped_lock lock(registry_mutex_);
-      log_failure(registry_.update_writer_state(
-          is_confirmed, make_writer_state(gateway_, info->access(), info->writer_change_count())));
+      log_failure(registry_.update_writer_state(is_confirmed, writers));
     }
   }
 
   [[nodiscard]] ClientRecord describe_client(pid_t process_id,
                                              const nbd::NegotiatedExport& negotiated) const {
-    return {
-        .boot_id = boot_id_,
-        .process_id = process_id,
-        .start_time = read_process_start_time(process_id),
-        .is_default_export = negotiated.is_default_export,
-        .volume_name = volumes_[negotiated.export_index].name,
-        .volume_uuid = format_volume_uuid(negotiated.identity),
-        .content_id = negotiated.identity.content_id(),
-        .writers = make_writer_state(gateway_, negotiated.access, negotiated.writer_change_count),
-        .usage = negotiated.is_read_only ? ClientUsage::kReading : ClientUsage::kWriting};
+    return {.boot_id = boot_id_,
+            .process_id = process_id,
+            .start_time = read_process_start_time(process_id),
+            .is_default_export = negotiated.is_default_export,
+            .volume_name = volumes_[negotiated.export_index].name,
+            .volume_uuid = format_volume_uuid(negotiated.identity),
+            .content_id = negotiated.identity.content_id(),
+            .writers = make_writer_state(gateway_, negotiated.access,
+                                         negotiated.writer_change_count, negotiated.last_writes),
+            .usage = negotiated.is_read_only ? ClientUsage::kReading : ClientUsage::kWriting};
   }
 
   [[nodiscard]] std::string describe_restart_step(const ClientRecord& client) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/writer_digest.h"
 #include "protocol/writer_name.h"
 
 namespace pairstore {
@@ -38,10 +39,13 @@ bool has_other_local_writer(const WriterIdentity& gateway, const proto::VolumeAc
 }  // namespace
 
 WriterState make_writer_state(const WriterIdentity& gateway, const proto::VolumeAccess& access,
-                              uint64_t change_count) {
+                              uint64_t change_count, const proto::LastWrites& last_writes) {
+  const bool is_last_writer = last_writes.writer_digest() == compute_writer_digest(gateway);
   return {.change_count = change_count,
           .has_other_writer = has_other_writer(gateway, access),
-          .has_other_local_writer = has_other_local_writer(gateway, access)};
+          .has_other_local_writer = has_other_local_writer(gateway, access),
+          .other_write_id =
+              is_last_writer ? last_writes.other_writer_write_id() : last_writes.write_id()};
 }
 
 bool is_attached_writer(const WriterIdentity& gateway, const proto::VolumeAccess& access) {

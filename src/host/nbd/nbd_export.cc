@@ -3,7 +3,10 @@
 namespace pairstore {
 
 Task<Result<proto::VolumeInfo>> query_export(const NbdExport& volume) {
-  const auto query = volume.client->query_volumes(volume.name);
+  proto::Query request;
+  request.set_volume_name(volume.name);
+  request.set_includes_last_writes(true);
+  const auto query = volume.client->execute_query(std::move(request));
   const auto result = co_await query;
   if (!result) co_return forward_error(result);
   if (result->volumes().empty() || result->volumes(0).id() != volume.volume_id) {

@@ -212,6 +212,7 @@ class Negotiation final : private StreamHandler {
     result_.identity = info->identity();
     result_.writer_change_count = info->writer_change_count();
     result_.access = info->access();
+    result_.last_writes = info->last_writes();
     co_return true;
   }
 

@@ -22,6 +22,7 @@ struct NegotiatedExport {
   proto::VolumeIdentity identity;
   uint64_t writer_change_count = 0;
   proto::VolumeAccess access;
+  proto::LastWrites last_writes;
   // Errors for every write, and for every request, of a client that has outdated cached data.
   Status write_permission;
   Status read_permission;

@@ -20,8 +20,6 @@ constexpr Duration kFinalReplyTimeout = std::chrono::milliseconds(500);
 // Keeps busy connections from ending each other's write activity between all their writes.
 constexpr Duration kMinWriteStartInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxRecordedDigestCount = 4;
-// A client has resent its writes within this time of its first write on a new connection.
-constexpr Duration kResendPeriod = std::chrono::seconds(60);
 
 size_t get_buffer_size(const RequestHeader& header) {
   const Command command = header.command.get();
@@ -116,10 +114,7 @@ Status Transmission::begin_write(const Request& request) {
       negotiated_.refused_write_digests.clear();
     } else if (std::ranges::count(negotiated_.refused_write_digests, request.compute_digest()) >
                0) {
-      return make_error(ErrorCode::kReservationConflict,
-                        "the write at offset {} repeats one from before the reconnection, and "
-                        "could undo the write of another process",
-                        request.header.offset.get());
+      return make_resend_error();
     }
   }
   if (!negotiated_.record_write_activity || recorded_write_count_ > kMaxRecordedDigestCount)
@@ -142,6 +137,9 @@ void Transmission::end_write_activity() {
 
 TimePoint Transmission::get_input_time() const {
   if (!held_writes_.empty()) return held_writes_.front()->earliest_send_time;
+  if (next_request_ && is_write_command(next_request_->header.command.get())) {
+    return next_request_->earliest_send_time;
+  }
   return state_ == State::kStopped ? TimePoint::max() : input_times_.get_input_time();
 }
 
@@ -243,6 +241,10 @@ void Transmission::handle_header(const RequestHeader& header) {
   next_request_ = std::make_unique<Request>(
       Request{.header = header, .validation = validate_request(header, negotiated_)});
   if (next_request_->validation) next_request_->buffer_size = get_buffer_size(header);
+  if (is_write_command(command)) {  // The client can retry it before it has sent the whole payload.
+    next_request_->earliest_send_time = input_times_.get_input_time();
+    next_request_->receive_time = clock_.get_time();
+  }
   if (can_admit_request()) {
     admit_request();
   } else {
@@ -310,8 +312,6 @@ void Transmission::submit_request(std::unique_ptr<Request> request) {
   }
   if (command != Command::kRead && request->write_number == 0) {
     request->write_number = write_replies_.add_write();
-    request->earliest_send_time = input_times_.get_input_time();
-    request->receive_time = clock_.get_time();
   }
   if (command != Command::kRead && !is_attached_) {
     held_writes_.push_back(std::move(request));

@@ -62,6 +62,7 @@ Task<Status> PoolState::load_checkpoint(SharedBytes metadata, YieldFunction yiel
   manager_records_.load(*message);
   comparisons_.load(*message);
   applied_requests_.load(*message);
+  last_writes_.reset_to_checkpoint(ring_.get_tail().offset);
   generations_.clear();
   generations_.push_back({.begin_offset = ring_.get_tail().offset});
   checkpoint_metadata_ = {.other_fields = std::move(metadata)};
@@ -100,6 +101,7 @@ bool PoolState::release_checkpoint(const JournalPosition& checkpoint) {
   if (last == open_generation) return false;
   checkpoint_metadata_ = std::move(last->metadata);
   ring_.truncate_prefix(checkpoint);
+  last_writes_.remove_deleted_volumes(catalog_);
   absl::erase_if(volume_barrier_offsets_,
                  [&checkpoint](const auto& entry) { return entry.second <= checkpoint.offset; });
   std::erase_if(recent_mappings_,
@@ -152,6 +154,7 @@ Status PoolState::apply_block_record(const JournalRecord& record) {
     return make_malformed_record_error(record);
   }
   access_.record_write(header.client_id, header.volume_id);
+  last_writes_.record_write(header, access_);
   if (!comparisons_.is_empty() && sessions_.check_session(header.client_id)) {
     may_have_changed_tables_ |=
         comparisons_.record_write(sessions_.get_owner(header.client_id).credential_id, header);

@@ -8,6 +8,7 @@
 #include "pool/state/applied_request_table.h"
 #include "pool/state/comparison_history.h"
 #include "pool/state/index_generation.h"
+#include "pool/state/last_write_table.h"
 #include "pool/state/manager_record_table.h"
 #include "pool/state/metadata_parser.h"
 #include "pool/state/session_table.h"
@@ -77,6 +78,7 @@ class PoolState {
     return applied_requests_;
   }
   [[nodiscard]] const ComparisonHistory& get_comparisons() const { return comparisons_; }
+  [[nodiscard]] const LastWriteTable& get_last_writes() const { return last_writes_; }
   // Counts the records since the last checkpoint that map a volume to the host, if it has an IQN.
   [[nodiscard]] size_t count_recent_mappings(const std::string& host_name) const;
   // Oldest first. The last one is open, and the others are sealed.
@@ -128,6 +130,7 @@ class PoolState {
   ManagerRecordTable manager_records_;
   AppliedRequestTable applied_requests_;
   ComparisonHistory comparisons_;
+  LastWriteTable last_writes_;
   std::deque<JournalGeneration> generations_{1};
   EncodedMetadata checkpoint_metadata_;
   EncodedMetadata sealed_metadata_;      // As of the last boundary.
