@@ -4,7 +4,8 @@ A model that had not written the code found it. An idle gateway exited within 5 
 
 **Cause.** The claim had moved, and the gateway closed only its session in the source.
 
-**Fix.** A writer follows the moves of its attached volumes before it closes its sessions.
+**Fix.** A gateway follows the moves of its attached volumes before it closes its sessions. A library process
+[does not](2660-an-exit-after-a-move-released-a-running-process.md).
 
 **Test.** `tests/reproducers/clients/orderly_exit_after_move_keeps_claim.py`.
 

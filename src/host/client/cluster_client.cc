@@ -179,16 +179,7 @@ PoolClient& ClusterClient::get_volume_client(const VolumeDescription& volume) {
 }
 
 Task<Status> ClusterClient::close_sessions(Duration timeout) {
-  const TimePoint deadline = runtime_.get_time() + timeout;
-  if (!options_.pool_options.keeps_claims) {
-    std::vector<Task<>> tasks;
-    tasks.reserve(writer_clients_.size());
-    for (const auto& [uuid, client] : writer_clients_) {
-      tasks.push_back(client->follow_moved_claim(timeout));
-    }
-    for (const Task<>& task : tasks) co_await task;
-  }
-  co_return co_await pools_->close_sessions(deadline - runtime_.get_time());
+  return pools_->close_sessions(timeout);
 }
 
 Task<Result<VolumeDescription>> ClusterClient::search_pools(std::vector<PoolLocator> pools,

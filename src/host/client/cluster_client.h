@@ -58,8 +58,7 @@ class ClusterClient {
   PoolClient& get_pool_client(const PoolLocator& pool) { return pools_->get_client(pool); }
   // Returns a client for one volume, which follows its moves and shares the pools' sessions.
   PoolClient& get_volume_client(const VolumeDescription& volume);
-  // Follows the attached volumes that have moved, and then calls PoolClient::close_session() on
-  // every client that get_pool_client() has returned.
+  // Calls PoolClient::close_session() on every client that get_pool_client() has returned.
   Task<Status> close_sessions(Duration timeout = std::chrono::seconds(2));
 
  private:

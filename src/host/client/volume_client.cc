@@ -123,16 +123,16 @@ class VolumeClient final : public MoveFollowingClient {
     return location_.client->query_move(std::move(query));
   }
   Task<Status> open_session() override { return location_.client->open_session(); }
+  // Joins a moved claim first, so that the closure releases it. That suits a gateway, which is its
+  // writer's only process. Library processes share their machine's writer, and the destination does
+  // not know those that have yet to follow, so ClusterClient::close_sessions() does not join.
   Task<Status> close_session(Duration timeout) override {
     const TimePoint deadline = clock_.get_time() + timeout;
-    co_await follow_moved_claim(timeout);
+    if (is_attached_ && fence_status_ && !get_statistics().is_pool_offline) {
+      const auto update = await_update(follow_all_moves(), timeout / 4 * 3);
+      std::ignore = co_await update;
+    }
     co_return co_await pools_->close_sessions(deadline - clock_.get_time());
-  }
-
-  Task<> follow_moved_claim(Duration close_timeout) override {
-    if (!is_attached_ || !fence_status_ || get_statistics().is_pool_offline) co_return;
-    const auto update = await_update(follow_all_moves(), close_timeout / 4 * 3);
-    std::ignore = co_await update;
   }
 
   Task<Status> check_move_fences(std::optional<Duration> timeout) override {

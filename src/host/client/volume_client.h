@@ -15,9 +15,6 @@ struct ExpectedVolume {
 
 class MoveFollowingClient : public PoolClient {
  public:
-  // Joins the writer claim of an attached volume that has moved, so that closing the sessions
-  // releases it. Leaves a part of close_timeout for closing them.
-  virtual Task<> follow_moved_claim(Duration close_timeout) = 0;
   // Succeeds if this process has passed the fences of every move since the client last followed
   // one, so that another client may start in the volume's present pool. Works after kDataLoss.
   virtual Task<Status> check_move_fences(std::optional<Duration> timeout) = 0;

@@ -469,8 +469,10 @@ void AccessControl::record_write(ClientId client_id, VolumeId volume_id) {
 }
 
 void AccessControl::record_expiry(ClientId client_id) {
+  // A move removes the volume's claim while the session's writes can still be unanswered.
   if (claims_.has_strict_fences() && writer_sessions_.get_session(client_id).can_resume_writes &&
-      !claims_.list_session_volumes(client_id).empty()) {
+      (!claims_.list_session_volumes(client_id).empty() ||
+       sessions_.get_progress(client_id).last_sequence_number != 0)) {
     sessions_.retain_session(client_id);
   }
   claims_.record_expiry(client_id);
