@@ -101,6 +101,8 @@ class Worker final : public nbd::ConnectionServer {
       exports.push_back(
           make_export(clients_.emplace_back(*runtime_, *volume.pool.cluster, options), volume));
       pool_clients_.emplace_back(volume.pool.get_pool().name, exports.back().client);
+      exports.back().has_io_threads =
+          volumes.front().pool.get_settings().threads.mode == ThreadMode::kAlways;
       // A pool of release 0.1.0 reports no identity, and suspends no session.
       if (volume.is_read_only || volume.identity.uuid().empty()) continue;
       if (auto peers = open_peer_write_files(*runtime_, identity.writer.boot_id,

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <deque>
 #include <utility>
 
 #include "base/types.h"
@@ -16,12 +18,25 @@ class InputTimeTracker {
   void add_request(uint64_t size_bytes) { bytes_since_mark_ += size_bytes; }
   void record_pause() { was_paused_ = true; }
 
+  // The client had sent at most sent_bytes at time, and its socket had space for more.
+  void record_sent_bytes(uint64_t sent_bytes, TimePoint time) {
+    if (!samples_.empty() && samples_.back().sent_bytes == sent_bytes) samples_.pop_back();
+    samples_.push_back({sent_bytes, time});
+    apply_samples();
+  }
+
+  // The connection has read the header of a request that has size_bytes with header and payload.
+  void advance_position(uint64_t size_bytes) {
+    next_request_position_ += size_bytes;
+    apply_samples();
+  }
+
   // The event loop has run continuously since time. is_paused is the connection's present state.
   void advance_time(TimePoint time, bool is_paused) {
     if (!std::exchange(was_paused_, is_paused)) {
-      input_time_ = time;
+      input_time_ = std::max(input_time_, time);
     } else if (bytes_since_mark_ >= kMaxBacklogBytes) {
-      input_time_ = mark_time_;
+      input_time_ = std::max(input_time_, mark_time_);
     } else {
       return;
     }
@@ -30,6 +45,18 @@ class InputTimeTracker {
   }
 
  private:
+  struct Sample {
+    uint64_t sent_bytes = 0;
+    TimePoint time;
+  };
+
+  void apply_samples() {
+    for (; !samples_.empty() && samples_.front().sent_bytes <= next_request_position_;
+         samples_.pop_front()) {
+      input_time_ = std::max(input_time_, samples_.front().time);
+    }
+  }
+
   // More than the buffers between a client and a paused connection hold.
   static constexpr uint64_t kMaxBacklogBytes = 16 * kMiB;
 
@@ -37,6 +64,8 @@ class InputTimeTracker {
   TimePoint mark_time_;
   uint64_t bytes_since_mark_ = 0;
   bool was_paused_ = false;
+  uint64_t next_request_position_ = 0;  // In the client's byte stream.
+  std::deque<Sample> samples_;
 };
 
 }  // namespace pairstore::nbd

@@ -18,6 +18,8 @@ struct NbdExport {
   // many bytes, if that is more than its handshake reported. Any thread may raise the value.
   const std::atomic<uint64_t>* current_size_bytes = nullptr;
   std::shared_ptr<nbd::PeerWrites> peer_writes = nullptr;  // Optional. See nbd::RetryFilter.
+  // Other threads may read the sockets of its connections.
+  bool has_io_threads = false;
 };
 
 // Fails with kNotFound if the volume no longer exists for this host.

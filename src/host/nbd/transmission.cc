@@ -20,6 +20,8 @@ constexpr Duration kFinalReplyTimeout = std::chrono::milliseconds(500);
 // Keeps busy connections from ending each other's write activity between all their writes.
 constexpr Duration kMinWriteStartInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxRecordedDigestCount = 4;
+// A Unix socket with the default buffer size holds over 7 KiB, even of requests without payload.
+constexpr int kMinSocketCapacity = 4096;
 
 size_t get_buffer_size(const RequestHeader& header) {
   const Command command = header.command.get();
@@ -135,6 +137,20 @@ void Transmission::end_write_activity() {
   std::ignore = negotiated_.record_write_activity(std::nullopt);  // The old record is safe.
 }
 
+void Transmission::advance_input_time(TimePoint time) {
+  const bool is_paused = state_ == State::kAwaitingAdmission;
+  input_times_.advance_time(time, is_paused);
+  // A proxy, an I/O thread or the client of a full socket may hold requests of unknown size.
+  if (!is_paused || negotiated_.is_proxied || volume_.has_io_threads) return;
+  const TimePoint sample_time = clock_.get_time();
+  int socket_bytes = 0;
+  if (ioctl(negotiated_.socket_descriptor, SIOCINQ, &socket_bytes) == 0 &&
+      socket_bytes < kMinSocketCapacity) {
+    input_times_.record_sent_bytes(
+        consumed_bytes_ + buffered_bytes_ + static_cast<size_t>(socket_bytes), sample_time);
+  }
+}
+
 TimePoint Transmission::get_input_time() const {
   if (!held_writes_.empty()) return held_writes_.front()->earliest_send_time;
   if (next_request_ && is_write_command(next_request_->header.command.get())) {
@@ -190,6 +206,8 @@ size_t Transmission::handle_data(ByteSpan data) {
     if (!header) break;
     handle_header(*header);
   }
+  buffered_bytes_ = remaining.size();
+  consumed_bytes_ += data.size() - remaining.size();
   return data.size() - remaining.size();
 }
 
@@ -245,6 +263,8 @@ void Transmission::handle_header(const RequestHeader& header) {
     next_request_->earliest_send_time = input_times_.get_input_time();
     next_request_->receive_time = clock_.get_time();
   }
+  input_times_.advance_position(sizeof(header) +
+                                (command == Command::kWrite ? header.length.get() : 0));
   if (can_admit_request()) {
     admit_request();
   } else {

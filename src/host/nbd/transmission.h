@@ -38,10 +38,9 @@ class Transmission final : private StreamHandler {
   // See WriteReplyTracker.
   void set_write_barrier() { write_replies_.set_barrier(); }
   bool confirm_write_barrier();
-  // See InputTimeTracker. The result of get_input_time() also covers the writes that are held.
-  void advance_input_time(TimePoint time) {
-    input_times_.advance_time(time, state_ == State::kAwaitingAdmission);
-  }
+  // See InputTimeTracker. The result of get_input_time() also covers the writes that are held
+  // or incomplete.
+  void advance_input_time(TimePoint time);
   [[nodiscard]] TimePoint get_input_time() const;
   // Ends the write activity if the client has read the replies to all writes.
   void confirm_idle_client();
@@ -107,8 +106,10 @@ class Transmission final : private StreamHandler {
   Status status_;
   std::unique_ptr<Request> next_request_;
   size_t received_payload_size_ = 0;
-  uint64_t request_bytes_ = 0;  // Memory of admitted requests.
-  uint64_t memory_bytes_ = 0;   // request_bytes_ plus queued replies, as reported to admission_.
+  uint64_t consumed_bytes_ = 0;  // The sum of the results of handle_data().
+  size_t buffered_bytes_ = 0;    // What its last call has left in the stream.
+  uint64_t request_bytes_ = 0;   // Memory of admitted requests.
+  uint64_t memory_bytes_ = 0;    // request_bytes_ plus queued replies, as reported to admission_.
   Condition stop_condition_;
   Task<> admission_task_;
   bool shares_export_ = false;  // It has been open together with another connection.
