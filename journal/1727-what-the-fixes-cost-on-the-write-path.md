@@ -17,3 +17,17 @@ without TLS. Busy threads polled.
 
 The rates do not differ beyond their noise. The other three runs of d02b8c53 paused for at most 9.0 ms. Reads, large writes, full
 pools and takeovers were not measured.
+
+Commit 099aca74 adds, among other fixes, parity in the disk log, a further parity column for metadata and a table of each volume's last
+writers. It was measured in the same way.
+
+| Closed loop of 4 KiB writes | b565d36 | 099aca74 |
+|---|---|---|
+| Writes/s, median | 339,000 | 253,000 |
+| Writes/s, range | 332,000 to 340,000 | 244,000 to 266,000 |
+| p99, range | 1.6 to 1.8 ms | 1.9 to 2.1 ms |
+| Longest pause of any run | 7.7 ms | 7.6 ms |
+| CPU seconds of a run, median | 317 | 284 |
+
+The highest rate is a quarter lower. The share of each fix was not measured. The log's parity is the likeliest cause, because the
+owner reads every logged byte once more.
