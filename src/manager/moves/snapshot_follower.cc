@@ -78,9 +78,11 @@ Task<Status> SnapshotFollower::apply_changes(const ChangesByVolume& uncopied_cha
       ranges.add_set(changes->second.zeroed_ranges);
       ranges.add_set(changes->second.written_ranges);
     }
+    const uint64_t uncopied_bytes = ranges.get_total_length();
     ranges.add_set(entry.second.back().later_ranges);
     if (const uint64_t size_bytes = get_reserved_size(images_.at(entry.first)); size_bytes > 0) {
-      const Result<uint64_t> count = co_await count_unshared_bytes(entry.first, ranges);
+      const Result<uint64_t> count =
+          co_await count_unshared_bytes(entry.first, ranges, uncopied_bytes);
       if (!count) co_return forward_error(count);
       const uint64_t own_bytes = std::min(size_bytes, *count);
       unshared_bytes += own_bytes;
@@ -94,7 +96,8 @@ Task<Status> SnapshotFollower::apply_changes(const ChangesByVolume& uncopied_cha
 }
 
 Task<Result<uint64_t>> SnapshotFollower::count_unshared_bytes(VolumeId volume_id,
-                                                              const RangeSet& ranges) {
+                                                              const RangeSet& ranges,
+                                                              uint64_t uncopied_bytes) {
   const MoveImage& volume = images_.at(volume_id);
   std::vector<VolumeId> destination_ids{volume.volume_id()};
   // The deletion of a temporary snapshot frees its blocks, unless a snapshot can share them.
@@ -113,7 +116,9 @@ Task<Result<uint64_t>> SnapshotFollower::count_unshared_bytes(VolumeId volume_id
     const Result<ChangeSet> allocation =
         co_await context_.copier.split_by_destination_allocation(id, ranges);
     if (!allocation) co_return forward_error(allocation);
-    unshared_bytes += allocation->written_ranges.get_total_length();
+    // In the uncopied ranges, the volume's image can still share its base's blocks.
+    const uint64_t allocated_bytes = allocation->written_ranges.get_total_length();
+    unshared_bytes += allocated_bytes - std::min(allocated_bytes, uncopied_bytes);
   }
   co_return unshared_bytes;
 }

@@ -34,8 +34,9 @@ class SnapshotFollower {
   static void remove_snapshot(NewSnapshots& snapshots, NewSnapshots::iterator snapshot);
   Task<Status> update_existing_images();
   // Counts the allocated bytes that the volume can overwrite after its new snapshots have got their
-  // own copy of ranges.
-  Task<Result<uint64_t>> count_unshared_bytes(VolumeId volume_id, const RangeSet& ranges);
+  // own copy of ranges, of which its image lacks uncopied_bytes. The result is a lower bound.
+  Task<Result<uint64_t>> count_unshared_bytes(VolumeId volume_id, const RangeSet& ranges,
+                                              uint64_t uncopied_bytes);
   // A reserved volume needs space to overwrite the shared_bytes that its new snapshots now share.
   // It needs none for the unshared_bytes that its image has already allocated.
   Task<Status> extend_reservation(uint64_t shared_bytes, uint64_t unshared_bytes);
