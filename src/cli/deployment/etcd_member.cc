@@ -74,14 +74,14 @@ Status check_member_is_replaceable(const ClusterConfig& config, const EtcdMember
   if (Status status = check_local_address(member.address); !status) return status;
   const TlsOptions identity = get_tls_options(config, member.name);
   for (const EtcdMemberConfig& other : config.etcd_members) {
-    const bool is_running = HttpClient::connect(add_tls_options(config, other.name, other.address),
-                                                kEtcdChangeTimeout, &identity)
-                                .has_value();
-    if (is_running && other.name == member.name) {
+    const auto client = HttpClient::connect(add_tls_options(config, other.name, other.address),
+                                            kEtcdChangeTimeout, &identity);
+    if (client && other.name == member.name) {
       return make_error(ErrorCode::kFailedPrecondition, "etcd member {} already runs at {}",
                         member.name, member.address.to_string());
     }
-    if (!is_running && other.name != member.name) {
+    // The kernel accepts connections for a frozen member.
+    if (other.name != member.name && !(client && send_etcd_member_request(**client, "list"))) {
       return make_error(
           ErrorCode::kUnavailable,
           "etcd member {} has no data, and cannot be replaced while {} is down; start "
