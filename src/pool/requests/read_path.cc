@@ -13,11 +13,11 @@
 namespace pairstore {
 namespace {
 
-void add_last_writes(const proto::Query& query, const LastWriteTable& last_writes,
-                     proto::QueryResult& result) {
+void add_last_writes(const proto::Query& query, const std::string& pool_name,
+                     const LastWriteTable& last_writes, proto::QueryResult& result) {
   if (!query.includes_last_writes() || result.volumes_size() != 1) return;
   proto::VolumeInfo& info = *result.mutable_volumes(0);
-  *info.mutable_last_writes() = last_writes.describe_volume(info.id());
+  *info.mutable_last_writes() = last_writes.describe_volume(pool_name, info.id());
 }
 
 }  // namespace
@@ -118,7 +118,7 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
           .ByteSizeLong();
     };
     status = fill_query_page(*query, volumes, add_volume, result);
-    add_last_writes(*query, state_.get_last_writes(), result);
+    add_last_writes(*query, pool_name_, state_.get_last_writes(), result);
     if (query->writer_activity_milliseconds() > 0 && result.volumes_size() == 1) {
       add_active_writers(std::chrono::milliseconds(query->writer_activity_milliseconds()), result);
     }

@@ -14,9 +14,11 @@ namespace pairstore {
 // Answers the requests that change nothing. Each sees the pool as it is when the request starts.
 class ReadPath {
  public:
-  ReadPath(PoolState& state, Store& store, const BlockCipher& cipher, ReplyQueue& replies,
-           const SpaceReporter& space, const Replication& replication, RetryGuard& retries)
-      : state_(state),
+  ReadPath(std::string pool_name, PoolState& state, Store& store, const BlockCipher& cipher,
+           ReplyQueue& replies, const SpaceReporter& space, const Replication& replication,
+           RetryGuard& retries)
+      : pool_name_(std::move(pool_name)),
+        state_(state),
         store_(store),
         ciphers_(cipher.create_copies(1 + store.get_reader_count())),
         replies_(replies),
@@ -53,6 +55,7 @@ class ReadPath {
   void add_active_writers(Duration period, proto::QueryResult& result) const;
   Task<> send_allocation_map(RequestContext context);
 
+  std::string pool_name_;
   PoolState& state_;
   Store& store_;
   std::vector<BlockCipher> ciphers_;  // See SectorRead::ciphers.

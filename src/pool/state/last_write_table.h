@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <string>
 #include <utility>
 
 #include "journal/record.h"
@@ -39,13 +40,17 @@ class LastWriteTable {
     });
   }
 
-  [[nodiscard]] proto::LastWrites describe_volume(VolumeId volume_id) const {
+  // The IDs differ from those that the volume had in another pool, or before it moved away.
+  [[nodiscard]] proto::LastWrites describe_volume(const std::string& pool_name,
+                                                  VolumeId volume_id) const {
+    const uint64_t salt =
+        compute_sector_hash(view_as_bytes(pool_name + '/' + std::to_string(volume_id)));
     const auto iterator = entries_.find(volume_id);
     const Entry entry = iterator == entries_.end() ? make_initial_entry() : iterator->second;
     proto::LastWrites writes;
-    writes.set_write_id(entry.write_id);
+    writes.set_write_id(entry.write_id ^ salt);
     writes.set_writer_digest(entry.writer_digest);
-    writes.set_other_writer_write_id(entry.other_writer_write_id);
+    writes.set_other_writer_write_id(entry.other_writer_write_id ^ salt);
     return writes;
   }
 
