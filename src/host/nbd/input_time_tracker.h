@@ -15,7 +15,6 @@ class InputTimeTracker {
   explicit InputTimeTracker(TimePoint time) : input_time_(time), mark_time_(time) {}
 
   [[nodiscard]] TimePoint get_input_time() const { return input_time_; }
-  void add_request(uint64_t size_bytes) { bytes_since_mark_ += size_bytes; }
   void record_pause() { was_paused_ = true; }
 
   // The client had sent at most sent_bytes at time, and its socket had space for more.
@@ -28,6 +27,7 @@ class InputTimeTracker {
   // The connection has read the header of a request that has size_bytes with header and payload.
   void advance_position(uint64_t size_bytes) {
     next_request_position_ += size_bytes;
+    bytes_since_mark_ += size_bytes;
     apply_samples();
   }
 

@@ -20,8 +20,6 @@ constexpr Duration kFinalReplyTimeout = std::chrono::milliseconds(500);
 // Keeps busy connections from ending each other's write activity between all their writes.
 constexpr Duration kMinWriteStartInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxRecordedDigestCount = 4;
-// A Unix socket with the default buffer size holds over 7 KiB, even of requests without payload.
-constexpr int kMinSocketCapacity = 4096;
 
 size_t get_buffer_size(const RequestHeader& header) {
   const Command command = header.command.get();
@@ -140,14 +138,13 @@ void Transmission::end_write_activity() {
 void Transmission::advance_input_time(TimePoint time) {
   const bool is_paused = state_ == State::kAwaitingAdmission;
   input_times_.advance_time(time, is_paused);
-  // A proxy, an I/O thread or the client of a full socket may hold requests of unknown size.
+  // A proxy, an I/O thread or the client of a full socket may hold requests of unknown size. A
+  // socket with a small send buffer is full with a few requests, so only an empty one has space.
   if (!is_paused || negotiated_.is_proxied || volume_.has_io_threads) return;
   const TimePoint sample_time = clock_.get_time();
   int socket_bytes = 0;
-  if (ioctl(negotiated_.socket_descriptor, SIOCINQ, &socket_bytes) == 0 &&
-      socket_bytes < kMinSocketCapacity) {
-    input_times_.record_sent_bytes(
-        consumed_bytes_ + buffered_bytes_ + static_cast<size_t>(socket_bytes), sample_time);
+  if (ioctl(negotiated_.socket_descriptor, SIOCINQ, &socket_bytes) == 0 && socket_bytes == 0) {
+    input_times_.record_sent_bytes(consumed_bytes_ + buffered_bytes_, sample_time);
   }
 }
 
@@ -294,7 +291,6 @@ void Transmission::admit_request() {
   // NOLINTNEXTLINE(modernize-avoid-c-arrays)
   request.buffer = std::make_unique_for_overwrite<std::byte[]>(request.buffer_size);
   request_bytes_ += request.get_memory_size();
-  input_times_.add_request(request.get_memory_size());
   received_payload_size_ = 0;
   const bool has_payload =
       request.header.command.get() == Command::kWrite && request.header.length.get() > 0;
