@@ -5,6 +5,8 @@ set -e
 export PATH=/busybox
 mkdir -p /dev /etc /mnt /overrides /proc /run /sys /tmp
 mount -t devtmpfs dev /dev
+mkdir /dev/shm
+mount -t tmpfs shm /dev/shm
 mount -t proc proc /proc
 mount -t sysfs sys /sys
 for module in /boot/*; do insmod "$module"; done
