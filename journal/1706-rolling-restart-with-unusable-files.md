@@ -9,7 +9,7 @@ the pair without a mirror. A `capacity` below the used space was accepted too.
 headers, and it compares the key file with its own key. The command itself refuses another `journal_size` and too low a
 `capacity`, which also protects controllers of earlier releases.
 
-**Test.** `tests/reproducers/operator/rolling_restart_accepts_unusable_files.py`, and
+**Test.** `tests/reproducers/operator/rolling_restart_accepts_unusable_files.py`, `capacity_below_used_space_fails_writes.py` and
 `test_rolling_restart_refuses_a_capacity_below_the_used_space`.
 
 **Cost.** One more start of the program for each controller. An address that cannot be bound is not detected.

@@ -7,6 +7,7 @@ A model that had not written the code found it. `open_volume` kept failing after
 **Fix.** The next open or move replaces it, unless it was fenced. In a pool with the same UUID the new client continues the session, so fences still apply.
 Volumes that were open at the loss keep failing.
 
-**Test.** `tests/reproducers/clients/reopen_fails_after_accepted_data_loss.py`, `move_back_to_rebuilt_pair_fails_gateway.py` and `SuccessorKeepsItsIdentityOnlyInTheSamePool`.
+**Test.** `tests/reproducers/clients/reopen_fails_after_accepted_data_loss.py`, `move_back_to_rebuilt_pair_fails_gateway.py`,
+`tests/reproducers/manager/host_cannot_follow_volume_back_to_rebuilt_pair.py` and `SuccessorKeepsItsIdentityOnlyInTheSamePool`.
 
 **Cost.** None.

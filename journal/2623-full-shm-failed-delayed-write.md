@@ -9,6 +9,6 @@ with `EIO`. 8a6f83a2 caused it.
 
 **Left.** With a full `/dev/shm`, over 1,024 reports between two reads, as during a pause of the gateway's process, still fail its delayed writes.
 
-**Test.** `tests/reproducers/clients/full_shm_fails_delayed_write.py`.
+**Test.** `tests/reproducers/clients/full_shm_fails_delayed_write.py` and `admitted/full_shm_fails_writes_of_two_gateways.py`.
 
 **Cost.** 20 KiB of `/dev/shm` for each gateway and writable volume, instead of 4 KiB.
