@@ -9,4 +9,5 @@ them. Its record is not outvoted, and its versions show the served shelves as ro
 **Status.** Open, and no fix was attempted in code. That record alone cannot tell a served shelf from one that was only rolled back.
 A fix must compare it with both other shelves before any controller stores its versions.
 
-**Test.** `tests/reproducers/admitted/shelf_with_many_more_epochs_blocks_served_history.py`, which is expected to fail.
+**Test.** `tests/reproducers/admitted/shelf_with_many_more_epochs_blocks_served_history.py`, which is expected to fail in
+[most runs](3080-a-strict-mark-on-a-race-between-shelves.md).

@@ -1,9 +1,10 @@
-# Known issue: shows in every run.
+# Known issue: shows in some runs.
 """If a shelf returns with a newer history, an operator can keep the history that was served last.
 
 Both controllers and two shelves are restored from a copy, and acknowledge a write. The third shelf
 returns with a history that had 36 more epochs. The pool stops with "no shelf majority" instead
-of "the pool lacks a committed write", and `takeover --accept-data-loss` fails.
+of "the pool lacks a committed write", and `takeover --accept-data-loss` fails. That does not
+happen if the partner takes the pool with the two served shelves before it reads the third one.
 
 --control leaves the takeovers of the third shelf's history out.
 --empty-shelf empties the third shelf before the command.
