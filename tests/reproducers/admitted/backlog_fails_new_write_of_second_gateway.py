@@ -8,10 +8,13 @@ because the gateway assumes that it was sent before the connection's backlog beg
 --control zeroes another block through gateway 2.
 """
 
+import signal
 import time
 
 from known_case_support import (BLOCK_SIZE, IS_CONTROL, VOLUME, Gateway, nbd, run_script,
                                 start_cluster)
+
+from harness.threads import freeze_process
 
 READ_SIZE = 1 << 20
 READ_COUNT = 48
@@ -37,8 +40,12 @@ def run_case():
             first_handle, second_handle = first.connect(VOLUME), second.connect(VOLUME)
             for handle in (first_handle, second_handle):
                 handle.pwrite(b"0" * BLOCK_SIZE, 0)
+            # Gateway 1 must receive all reads at once. The error is correct if some remain in its
+            # socket, where they would stay until the limit has admitted the earlier ones.
+            freeze_process(first.process)
             for _ in range(READ_COUNT):
                 first_handle.aio_pread(nbd.Buffer(READ_SIZE), READ_SIZE)
+            first.process.send_signal(signal.SIGCONT)
             poll_connection(first_handle, BACKLOG_SECONDS)
             second_handle.zero(BLOCK_SIZE, BLOCK_SIZE if IS_CONTROL else 0)
             second_handle.pwrite(b"A" * BLOCK_SIZE, 0)

@@ -20,6 +20,7 @@ from known_case_support import (BLOCK_SIZE, CONTROLLERS, IS_CONTROL, OWNER, PART
 from harness.cluster import WATCHDOGS
 from harness.gateway import Gateway
 from harness.journal_file import HEADER_FORMAT, VOLUME_OFFSET_FIELD_OFFSET, JournalFile
+from harness.moves import limit_checkpoints
 from harness.waiting import wait_until
 
 OLD_DATA = b"o" * BLOCK_SIZE
@@ -36,11 +37,13 @@ def run_case():
             handle = gateway.connect(VOLUME)
             handle.pwrite(OLD_DATA, OTHER_OFFSET)
             cluster.wait_for_pools(OWNER, journal_used_bytes=0)
+            limit_checkpoints(cluster, "pair0", "1")  # The next write must stay in the journal.
             handle.pwrite(b"n" * BLOCK_SIZE, WRITE_OFFSET)
             for process_id in process_ids:
                 os.kill(process_id, signal.SIGSTOP)
             gateway.process.kill()
         cluster.run_dev("kill", *WATCHDOGS, *CONTROLLERS)
+        limit_checkpoints(cluster, "pair0", "0")
         get_journal_path(cluster, PARTNER).unlink()
         journal = JournalFile(get_journal_path(cluster, OWNER))
         offset = journal.find_last_write(WRITE_OFFSET, BLOCK_SIZE)

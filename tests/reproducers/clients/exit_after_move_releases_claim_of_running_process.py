@@ -7,9 +7,12 @@ process is fenced. It is stopped meanwhile, because it would otherwise follow wi
 """
 
 import signal
+import time
 
 from client_support import IS_CONTROL, register_host, run_scenario, start_cluster
 from writer_support import LibraryProcess
+
+LOCATION_CHECK_INTERVAL_SECONDS = 5  # Counted from open_volume().
 
 
 def run_case(stack, directory):
@@ -17,13 +20,20 @@ def run_case(stack, directory):
     cluster.create_volume("records", "4M")
     db1 = register_host(cluster, "db1", "records")
     db2 = register_host(cluster, "db2", "records")
-    exiting = LibraryProcess(stack, directory, db1).open_and_write("records", "1")
+    exiting = LibraryProcess(stack, directory, db1)
+    location_check_time = time.monotonic() + LOCATION_CHECK_INTERVAL_SECONDS
+    exiting.open_and_write("records", "1")
     running = LibraryProcess(stack, directory, db1).open_and_write("records", "2")
     running.process.send_signal(signal.SIGSTOP)
     if not IS_CONTROL:
         cluster.run("volume", "move", "records", "--to", "pair0-b")
     exiting.close()
+    may_have_followed = not IS_CONTROL and time.monotonic() >= location_check_time
     open_reply = LibraryProcess(stack, directory, db2).execute_command("open", "records")
+    # That is the case of first_follower_releases_claim_of_running_process.py.
+    assert open_reply != "ok" or not may_have_followed, (
+        f"the first process ran for over {LOCATION_CHECK_INTERVAL_SECONDS} s, so it may have "
+        "followed the move before its exit")
     running.process.send_signal(signal.SIGCONT)
     write_reply = running.execute_command("write", "3")
     return (open_reply == "ok" or write_reply != "ok",
