@@ -1,14 +1,15 @@
 # An accepted loss trusted a damaged header
 
-A model that had not written the code found it. Two bits of a write's volume offset were damaged in the only journal.
+A model that had not written the code found it. Bits in one or two bytes of a write's volume offset were damaged in the only journal.
 `--accept-data-loss` made the range at the damaged offset unreadable, which held intact data.
 
-**Cause.** One checksum covers the header and the payload. Only a single flipped bit was recognized as damage of the header.
+**Cause.** One checksum covered the header and the payload, so damage of a plausible header looked like damage of the payload. A search for one
+wrong byte missed wider damage, and cannot be widened: some value of any four bytes matches every checksum.
 
-**Fix.** A header is not trusted if another value of any one byte gives the record its checksum. The pool then rolls back to before that write.
+**Fix.** From feature level 4, a write's header has a 24-bit checksum of its own, in the bits that its reserved space leaves unused.
+Only a header that matches it becomes a lost write, whether or not it is the last. Otherwise the pool rolls back to before that write.
 
-**Test.** `tests/reproducers/admitted/damaged_last_header_destroys_other_data.py`.
+**Test.** `HeaderChecksumTest`, and `damaged_last_header_destroys_other_data.py` and `two_damaged_header_bytes_destroy_other_data.py` in `tests/reproducers/admitted`.
 
-**Not fixed.** Damage to several bytes that leaves the header plausible. Some value of any four bytes matches every checksum, so a wider
-search would take damaged payloads for damaged headers, and discard the intact writes after them. A checksum of the header alone needs a new record format.
-`two_damaged_header_bytes_destroy_other_data.py` is expected to fail.
+**Cost.** One more CRC32C of 60 bytes for each write. A damaged write from before the pool reached level 4 has no such checksum, so an
+accepted loss rolls back to it, as in b565d36. Random damage matches the checksum once in 2^24 cases.

@@ -325,6 +325,7 @@ JournalRecord JournalRing::link_record(RecordHeader header,
   header.lsn = head_.lsn + 1;
   header.previous_crc = static_cast<uint32_t>(head_.crc);
   if (header.has_sectors()) header.set_sector_checksum(sector_checksum_);
+  store_header_checksum(header);
   // After fill_payload, this load of the header would wait for the payload's cache misses.
   const uint32_t prefix_crc = compute_prefix_crc(header);
   JournalRecord record = make_record(head_.offset, header);

@@ -1,6 +1,7 @@
 #include "journal/record.h"
 
 #include "base/crc32c.h"
+#include "base/error.h"
 
 namespace pairstore {
 
@@ -11,6 +12,20 @@ uint32_t compute_prefix_crc(const RecordHeader& header) {
 uint32_t compute_record_crc(const RecordHeader& header, ByteSpan payload, uint32_t prefix_crc) {
   if (header.type == RecordType::kPadding) return prefix_crc;
   return compute_data_checksum(header.get_sector_checksum(), payload, prefix_crc);
+}
+
+void store_header_checksum(RecordHeader& header) {
+  if (header.get_sector_checksum() != SectorChecksum::kXxh3) return;
+  PAIRSTORE_CHECK(header.allocation_bytes == header.get_allocation_bytes());
+  header.allocation_bytes |= compute_prefix_crc(header) & ~kWriteAllocationMask;
+}
+
+bool has_valid_header_checksum(const RecordHeader& header) {
+  if (header.get_sector_checksum() != SectorChecksum::kXxh3) return false;
+  RecordHeader expected = header;
+  expected.allocation_bytes = header.get_allocation_bytes();
+  store_header_checksum(expected);
+  return expected.allocation_bytes == header.allocation_bytes;
 }
 
 Bytes make_lost_write(RecordHeader header) {

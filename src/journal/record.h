@@ -36,6 +36,10 @@ constexpr SectorChecksum select_sector_checksum(FeatureLevel level) {
 // The status of a write whose data an accepted data loss has discarded. Needs feature level 4.
 inline constexpr uint8_t kLostWriteStatus = 2;
 
+// The bits of allocation_bytes that a write needs. A write with XXH3 checksums stores a checksum of
+// its header in the other 24.
+inline constexpr uint32_t kWriteAllocationMask = kMiB - kBlockSize;
+
 struct RecordHeader {
   // CRC32C of the rest of the header, continued over the payload with get_sector_checksum(). It
   // omits the payload of kPadding.
@@ -48,7 +52,9 @@ struct RecordHeader {
   uint64_t volume_offset;
   uint32_t length;  // Of the zeroed range for kZero, otherwise of the payload.
   VolumeId volume_id;
-  uint32_t allocation_bytes;  // Pool space reserved for the record until it is checkpointed.
+  // Pool space reserved for the record until it is checkpointed. In an appended record, this field
+  // can also hold the header checksum, so read it with get_allocation_bytes().
+  uint32_t allocation_bytes;
   uint16_t unanswered_count;  // sequence_number minus the client's first unanswered one.
   RecordType type;
   ErrorCode status;  // A write has no status, and stores its SectorChecksum here.
@@ -66,6 +72,11 @@ struct RecordHeader {
   }
   void set_sector_checksum(SectorChecksum algorithm) {
     status = static_cast<ErrorCode>(std::to_underlying(algorithm));
+  }
+  [[nodiscard]] uint32_t get_allocation_bytes() const {
+    const bool has_header_checksum =
+        is_lost_write() || get_sector_checksum() == SectorChecksum::kXxh3;
+    return has_header_checksum ? allocation_bytes & kWriteAllocationMask : allocation_bytes;
   }
   [[nodiscard]] uint32_t get_payload_size() const { return type == RecordType::kZero ? 0 : length; }
   // For padding that ends a group: the end of the last group that was durable by then. Otherwise 0.
@@ -94,6 +105,11 @@ static_assert(FixedLayout<JournalPosition> && sizeof(JournalPosition) == 32);
 // Returns the CRC of the part of the header that the record's CRC covers.
 uint32_t compute_prefix_crc(const RecordHeader& header);
 uint32_t compute_record_crc(const RecordHeader& header, ByteSpan payload, uint32_t prefix_crc);
+
+// Does nothing unless header is that of a write with XXH3 checksums. Covers every field but crc.
+void store_header_checksum(RecordHeader& header);
+// True if header has a checksum of its own, and matches it.
+bool has_valid_header_checksum(const RecordHeader& header);
 
 // Returns an intact record that replaces the write of header, which has sectors, with a lost write.
 // It has the same CRC, so the later records still link to it.

@@ -16,8 +16,8 @@ constexpr uint64_t kMaxVerifiedPayloadSize = kMiB;  // Exceeds the largest comma
 bool is_consistent_write_header(const RecordHeader& header) {
   return header.has_sectors() && header.length > 0 && header.length <= kMaxTransferSize &&
          header.volume_id != 0 && header.volume_offset % kSectorSize == 0 &&
-         header.volume_offset < kMaxVolumeSize && header.allocation_bytes % kBlockSize == 0 &&
-         header.allocation_bytes <= header.length + (2 * kBlockSize) &&
+         header.volume_offset < kMaxVolumeSize && header.get_allocation_bytes() % kBlockSize == 0 &&
+         header.get_allocation_bytes() <= header.length + (2 * kBlockSize) &&
          std::to_underlying(header.status) == std::to_underlying(header.get_sector_checksum());
 }
 
@@ -28,26 +28,6 @@ Task<bool> is_genuine_header(JournalCopy& copy, RecordHeader header, uint64_t of
   const uint64_t end_offset = get_record_end(header, offset).offset;
   co_await copy.load_bytes(offset, end_offset, end_offset);
   co_return copy.compute_crc(header, offset) == header.crc;
-}
-
-// True if another value of one byte of a write's header would give the record its checksum.
-bool has_wrong_header_byte(const JournalCopy& copy, const RecordHeader& header, uint64_t offset) {
-  const std::optional<uint32_t> crc = copy.compute_crc(header, offset);
-  if (!crc || *crc == header.crc) return false;
-  uint32_t difference = *crc ^ header.crc;
-  for (size_t index = 0; index < header.length / kSectorSize; ++index) {
-    difference = compute_prefix_difference(difference);
-  }
-  const uint32_t expected_crc = compute_prefix_crc(header) ^ difference;
-  // is_successor() has confirmed the fields before client_id.
-  for (size_t index = offsetof(RecordHeader, client_id); index < sizeof(RecordHeader); ++index) {
-    auto bytes = std::bit_cast<std::array<std::byte, sizeof(RecordHeader)>>(header);
-    for (int value = 0; value <= UCHAR_MAX; ++value) {
-      bytes[index] = static_cast<std::byte>(value);
-      if (compute_prefix_crc(std::bit_cast<RecordHeader>(bytes)) == expected_crc) return true;
-    }
-  }
-  return false;
 }
 
 }  // namespace
@@ -82,8 +62,7 @@ std::optional<RecordHeader> find_next_write_header(const JournalCopy& copy,
                                                    const JournalPosition& head) {
   const std::optional<RecordHeader> header = copy.find_header(head.offset);
   if (!header || !is_successor(*header, head) || !is_consistent_write_header(*header) ||
-      has_flipped_bit(copy, head, head.epoch) ||
-      has_wrong_header_byte(copy, *header, head.offset)) {
+      !has_valid_header_checksum(*header) || has_flipped_bit(copy, head, head.epoch)) {
     return std::nullopt;
   }
   return header;

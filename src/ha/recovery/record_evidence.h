@@ -14,7 +14,7 @@ Task<bool> is_host_data_header(JournalCopy& copy, RecordHeader header, uint64_t 
 // True if the successor of head is wrong in one bit of its header. A torn write lacks sectors.
 bool has_flipped_bit(const JournalCopy& copy, const JournalPosition& head, Epoch min_epoch);
 
-// Returns the header after head if it is that of a write, and shows no damage.
+// Returns the header after head if it is that of a write, and its own checksum confirms it.
 std::optional<RecordHeader> find_next_write_header(const JournalCopy& copy,
                                                    const JournalPosition& head);
 

@@ -170,9 +170,9 @@ Status PoolState::apply_block_record(const JournalRecord& record) {
     volume_barrier_offsets_[header.volume_id] = read_barrier_offset_;
   }
   may_have_changed_tables_ |=
-      imports_.consume_reservation(header.volume_id, header.allocation_bytes);
-  generation.allocation_bytes += header.allocation_bytes;
-  allocation_bytes_ += header.allocation_bytes;
+      imports_.consume_reservation(header.volume_id, header.get_allocation_bytes());
+  generation.allocation_bytes += header.get_allocation_bytes();
+  allocation_bytes_ += header.get_allocation_bytes();
   return {};
 }
 

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """An accepted loss of a write changes no other range.
 
 As damaged_last_header_destroys_other_data.py, but two bytes of the volume offset are damaged. One
