@@ -151,10 +151,13 @@ class ErasureCodedSegmentArray final : public SegmentArray {
     const size_t disk_count = table_.get_min_shelf_disk_count();
     const bool can_omit_disks = disk_count < table_.count_allocation_slots();
     // This spends the parity reserve: degraded segments would not survive the loss of a shelf.
+    // It also spends the part of the default size that only makes garbage collection cheaper,
+    // which leaves 1.2 times data_bytes and the free segments.
+    const uint64_t data_bytes =
+        std::min(used_bytes.value_or(0), environment_.pool.get_pool().capacity_bytes);
     const bool has_space =
-        used_bytes && get_default_data_disk_size(
-                          std::min(*used_bytes, environment_.pool.get_pool().capacity_bytes),
-                          disk_count) <= get_nominal_disk_size();
+        used_bytes && get_default_data_disk_size(data_bytes - (data_bytes / 8), disk_count) <=
+                          get_nominal_disk_size();
     table_.set_degraded_allocation(can_omit_disks && !has_space);
     return can_omit_disks && has_space;
   }

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 # Extended: it takes over two minutes.
 """A full pool can be overwritten forever, also with a shelf down.
 

@@ -69,6 +69,18 @@ TEST_P(OneFailedDiskTest, ParityReserveIsSpentOnRestoringRedundancy) {
   expect_model_contents();
 }
 
+TEST_P(OneFailedDiskTest, FullPoolRegainsRedundancyAndSurvivesAShelfOutage) {
+  const BlockRange range{1, 0, (get_allocation_limit(kCapacityBytes) / kBlockSize) - kBatchBlocks};
+  write_blocks(list_blocks(range));
+  ASSERT_TRUE(store_->get_disk_manager().fail_disk({0, 0}));
+  overwrite_randomly(range, 40, 4 * kBatchBlocks);
+  finish_background_work();
+  ASSERT_EQ(store_->get_usage().degraded_bytes, 0);
+  disks_.set_shelf_available(1, false);
+  overwrite_randomly(range, 80, 4 * kBatchBlocks);
+  expect_model_contents();
+}
+
 INSTANTIATE_TEST_SUITE_P(Shapes, OneFailedDiskTest, testing::Values(FailureShape{4, {1, 0, 0}}),
                          testing::PrintToStringParamName());
 
