@@ -84,7 +84,7 @@ Task<> Standby::poll_mailbox() {
   Result<proto::MailboxRecord> record = co_await read_record();
   if (record) record = check_journal_controller(node_, std::move(*record));
   if (record && !reader_.is_journal_identified()) {
-    if (!backup_status_) backup_status_ = co_await back_up_unidentified_journal();
+    if (!backup_status_) backup_status_ = co_await back_up_unidentified_journal(*record);
     if (!*backup_status_) record = forward_error(*backup_status_);
   }
   if (!record) {
@@ -122,7 +122,13 @@ Task<Result<proto::MailboxRecord>> Standby::read_record() {
 
 // A journal of release 0.1.0 that no record lists is outdated, or holds another installation's
 // writes. A resync or a takeover is about to overwrite it.
-Task<Status> Standby::back_up_unidentified_journal() {
+Task<Status> Standby::back_up_unidentified_journal(const proto::MailboxRecord& record) {
+  // The disk log starts at the last record that a stale mirror is known to have received.
+  std::vector positions{decode_position(record.disk_log_start()),
+                        decode_position(record.checkpoint()), decode_position(record.committed())};
+  const bool may_be_foreign = co_await may_hold_foreign_records(
+      node_.runtime, node_.replica.get_ring(), std::move(positions));
+  if (!may_be_foreign) co_return Status();
   const Result<std::string> path = co_await back_up_region(
       node_.runtime, node_.pool, node_.controller_index, node_.replica.journal);
   if (!path) co_return forward_error(path);

@@ -62,7 +62,7 @@ class Standby {
  private:
   // Reads the record from the shelves that neither controller knows to be rolled back.
   Task<Result<proto::MailboxRecord>> read_record();
-  Task<Status> back_up_unidentified_journal();
+  Task<Status> back_up_unidentified_journal(const proto::MailboxRecord& record);
   void merge_partner_shelf_versions();
   // True while the partner may know of a rollback of the shelves that record_ is from.
   [[nodiscard]] bool lacks_partner_shelf_versions() const;

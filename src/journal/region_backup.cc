@@ -10,6 +10,7 @@ namespace pairstore {
 namespace {
 
 constexpr size_t kBackupBytesPerYield = kMiB;
+constexpr uint64_t kMaxSearchedRecordSize = kMiB;  // Exceeds the largest record.
 
 // The header comes last, and so marks a complete copy. Returns false, and changes nothing, if
 // backup is the complete copy of another ring.
@@ -33,7 +34,34 @@ Task<Result<bool>> try_copy_region(Clock& clock, ByteSpan source, MappedRegion& 
   co_return true;
 }
 
+// The ring need not be scanned, because its checkpoint is unknown.
+bool has_record_ending_at(const JournalRing& ring, const JournalPosition& position) {
+  const uint64_t max_size = std::min(position.offset, kMaxSearchedRecordSize);
+  for (uint64_t size = sizeof(RecordHeader); size <= max_size; size += kRecordAlignment) {
+    const uint64_t offset = position.offset - size;
+    ByteSpan bytes = ring.get_contiguous_bytes(offset, position.offset);
+    const std::optional<RecordHeader> header = consume_struct<RecordHeader>(bytes);
+    if (header && get_record_end(*header, offset) == position) return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+Task<bool> may_hold_foreign_records(Clock& clock, const JournalRing& ring,
+                                    std::vector<JournalPosition> pool_positions) {
+  for (const JournalPosition& position : pool_positions) {
+    if (has_record_ending_at(ring, position)) co_return false;
+  }
+  for (uint64_t offset = 0; offset < ring.get_capacity(); offset += kBackupBytesPerYield) {
+    const ByteSpan part = ring.get_contiguous_bytes(offset, offset + kBackupBytesPerYield);
+    if (std::ranges::any_of(part, [](std::byte value) { return value != std::byte{0}; })) {
+      co_return true;
+    }
+    co_await yield_to_event_loop(clock);
+  }
+  co_return false;
+}
 
 Task<Result<std::string>> back_up_region(Runtime& runtime, PoolLocator pool,
                                          size_t controller_index, const JournalRegion& region) {

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A controller of release 0.1.0 is upgraded without loss of redundancy.
 
 Its partner takes both pools, and it is stopped, upgraded and started with its own journal. The
@@ -7,6 +6,7 @@ journal.unidentified.1. Its file system has no room for a second journal, so it 
 and the mirrors stay stale.
 
 --control gives the file system room for the copy.
+--restart-partner makes the partner write and restart while the controller is stopped.
 """
 import os
 import shutil
@@ -20,6 +20,7 @@ from harness.releases import build_release
 
 FILE_SYSTEM_SIZE = "64M" if "--control" in sys.argv else "20M"
 NODES = ("pair0-a-watchdog", "pair0-a")
+PARTNER_NODES = ("pair0-b-watchdog", "pair0-b")
 
 
 def main():
@@ -34,6 +35,13 @@ def main():
         cluster.run("takeover", "pair0-a")
         cluster.run_dev("kill", *NODES)
         cluster.wait_for_pool(mirror_state="stale")
+        if "--restart-partner" in sys.argv:
+            with cluster.attach("database") as handle:
+                handle.pwrite(os.urandom(MIB), 0)
+            cluster.wait_for_checkpoint()
+            cluster.run_dev("kill", *PARTNER_NODES)
+            cluster.run_dev("start", *PARTNER_NODES)
+            cluster.wait_for_pool(state="online")
         directory = f"{cluster.directory}/pair0-a"
         os.rename(directory, f"{directory}.saved")
         os.mkdir(directory)
