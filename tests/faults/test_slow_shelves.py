@@ -134,7 +134,13 @@ def test_running_shelf_with_a_stalled_disk_is_slow_and_not_down(pair: IsolatedPa
           RecordedLoad(pair.cluster, hosts=2, queue_depth=1, rate=100) as load):
         load.wait_for_writes()
         device.server.send_signal(signal.SIGSTOP)
-        pair.wait_for_shelf(SLOW_SHELF, "slow")
+
+        def is_slow() -> bool:
+            state: str = pair.cluster.get_node(SLOW_SHELF)["state"]
+            assert state != "down"
+            return state == "slow"
+
+        wait_until(is_slow, f"{SLOW_SHELF} is slow", interval=0)
         assert {pair.cluster.get_node(SLOW_SHELF)["state"] for _ in range(30)} == {"slow"}
         assert "too slow to be used" in pair.cluster.run("status", expected_status=None).stdout
         device.server.send_signal(signal.SIGCONT)

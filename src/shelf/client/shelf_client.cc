@@ -78,7 +78,7 @@ void ShelfClient::disconnect(const Error& error) {
   log_outage(error);
   if (error.message != problem_) problem_.clear();
   last_error_ = error;
-  if (channels_[kControl].connection && error.code != ErrorCode::kTimeout) record_close();
+  if (channels_[kControl].connection) record_close(error);
   for (Channel& channel : channels_) {
     for (auto& [request_id, request] : channel.pending_requests) {
       fail_request(request.epoch, std::move(request.on_complete));
@@ -89,13 +89,13 @@ void ShelfClient::disconnect(const Error& error) {
   if (observer_ != nullptr) observer_->handle_disconnect(shelf_index_, error);
 }
 
-// A shelf with a stalled disk keeps accepting connections and closing them. One that exits closes
-// them once, and then refuses them.
-void ShelfClient::record_close() {
+// A shelf with a stalled disk keeps accepting connections and closing them, with kTimeout unless it
+// runs an earlier release. One that exits closes them once, and then refuses them.
+void ShelfClient::record_close(const Error& error) {
   const TimePoint now = runtime_.get_time();
   const bool is_repeated = close_time_ && now - *close_time_ < 2 * settings_.shelf_timeout;
   if (is_connected_) close_time_ = now;
-  if (is_connected_ && is_repeated) return;
+  if (error.code == ErrorCode::kTimeout || (is_connected_ && is_repeated)) return;
   answer_time_.reset();
   has_new_answer_ = false;
 }

@@ -89,7 +89,7 @@ class ShelfClient {
   void handle_frame(Channel& channel, FrameType type, ByteSpan body);
   void handle_tick();
   void finish_connecting();
-  void record_close();
+  void record_close(const Error& error);
   void log_outage(const Error& error);
   void complete_failed_requests();
 
@@ -105,7 +105,7 @@ class ShelfClient {
   // As of the next tick, which saves a clock read per frame.
   std::optional<TimePoint> answer_time_;
   bool has_new_answer_ = false;
-  std::optional<TimePoint> close_time_;  // Of the last working connections, unless they timed out.
+  std::optional<TimePoint> close_time_;  // Of the last working connections.
   std::optional<Error> last_error_;
   std::string logged_error_;  // Of the current outage.
   proto::ShelfIdentity identity_;

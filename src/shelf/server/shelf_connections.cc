@@ -79,7 +79,8 @@ void ShelfConnections::report_progress(const Status& disk_status) {
       entry.connection->send_frame(FrameType::kShelfReply,
                                    {view_struct_bytes(notice), view_struct_bytes(oldest_id)});
     } else {
-      entry.connection->close_with_error(disk_status.error());
+      // kUnavailable would not tell the controller that this process is still running.
+      entry.connection->close_with_error({ErrorCode::kTimeout, disk_status.error().message});
     }
   }
 }

@@ -118,6 +118,7 @@ TEST_F(ShelfDiskFailureTest, KeepalivesDoNotHideAStalledMailboxDisk) {
   send_request(kKeepalive);
   ASSERT_TRUE(run_until([&] { return close_error_.has_value(); }));
   EXPECT_THAT(close_error_->message, HasSubstr("pool-mailbox.disk has completed no I/O"));
+  EXPECT_EQ(close_error_->code, ErrorCode::kTimeout);
   connect_to_server(Service::kShelf);
   EXPECT_EQ(execute_request(kCheckReservation).status, kUnavailable);
 }
