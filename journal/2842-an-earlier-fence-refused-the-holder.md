@@ -8,4 +8,4 @@ A model that had not written the code found it. A host with two networks had bee
 
 **Test.** `clients/earlier_boot_fence_refuses_holder_after_upgrade.py` and `InitiatorClaimRulesTest`.
 
-**Cost.** Such a fence does not refuse the old machine's second address, as in b565d36. The pool never recorded it.
+**Cost.** The pool never recorded the old machine's second address, so such a fence refuses it only [once the holder's is known](2851-an-earlier-fence-admitted-the-second-address.md).

@@ -27,6 +27,20 @@ bool may_be_partner_path(const WriterIdentity& boot, const WriterIdentity& initi
          compare_writers(boot, "", initiator, "") == WriterMatch::kSameBoot;
 }
 
+// True if writers has initiators of that host, and each has a recorded partner path, none of which
+// is initiator.
+bool has_only_other_partner_paths(const VolumeClaim::WriterMap& writers,
+                                  const WriterIdentity& initiator) {
+  bool has_initiator = false;
+  for (const auto& [holder, state] : writers) {
+    if (!holder.has_same_machine(initiator)) continue;
+    const std::vector<uint64_t> boot_ids = holder.list_partner_boot_ids();
+    if (boot_ids.empty() || absl::c_linear_search(boot_ids, initiator.boot_id)) return false;
+    has_initiator = true;
+  }
+  return has_initiator;
+}
+
 // All iSCSI initiators have one digest, which therefore tells no machines apart.
 bool has_host_identifier(const WriterIdentity& initiator) {
   static const uint64_t iscsi_digest = derive_writer_id(kIscsiInstanceName);
@@ -262,12 +276,16 @@ Status VolumeClaim::check_other_paths(const Volume& volume, const WriterIdentity
     return writer.first.has_same_machine(initiator) &&
            writer.first.host_identifier_digest == initiator.host_identifier_digest;
   };
+  const bool differs_from_holders = has_only_other_partner_paths(writers, initiator);
   for (const auto& [scope, fence] : fences) {
     if (fence.is_lifted()) continue;
+    // A fence from below feature level 4 has no partner path, and must not refuse the holder's.
+    const bool covers_initiator =
+        fence.covers_partner_path() || (scope.partner_boot_id == 0 && differs_from_holders);
     const bool may_be_fenced_boot =
         has_wildcard_address_match(scope, initiator)
             ? has_host_identifier(initiator) && absl::c_none_of(writers, continues_writer)
-            : fence.covers_partner_path() && may_be_partner_path(scope, initiator);
+            : covers_initiator && may_be_partner_path(scope, initiator);
     if (!may_be_fenced_boot) continue;
     return make_error(ErrorCode::kReservationConflict,
                       "this path may belong to {1}, which has been fenced from volume '{0}'; stop "

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A fenced boot can never write again, through either controller.
 
 Under b565d36, an iSCSI host with two storage networks is replaced by one with other addresses,
