@@ -10,8 +10,8 @@ write. Another process's write marks the record before it is submitted. A write 
 After a reconnection, a marked process gets `EPERM` for those writes, or for all if the record stands for any.
 A first version without digests refused two idle QEMU processes after a crash, which the upgrade test forbids.
 
-**Left.** Processes outside the gateway's PID namespace count as one. A kernel device is not covered, nor another gateway or library
-client of the boot that attaches and detaches again between two queries of the gateway or while it is down.
+**Left.** Processes outside the gateway's PID namespace count as one. A kernel device is not covered, nor below feature level 4 a gateway or library
+client of the boot that [attaches and detaches again](2922-a-resend-undid-a-detached-writers-write.md).
 
 **Test.** `tests/reproducers/clients/resent_write_undoes_write_of_same_machine.py`, and `test_reconnecting_clients.py`.
 

@@ -163,6 +163,8 @@ bool has_writer_identities(const proto::VolumeAccess& access) {
 void remove_fourth_level_fields(proto::VolumeAccess& access) {
   access.clear_former_paths();
   access.clear_has_same_controllers();
+  access.clear_socket_change_count();
+  access.clear_last_socket_digest();
   if (access.has_last_writer()) remove_partner_path(*access.mutable_last_writer());
   for (auto& scope : *access.mutable_follower_scopes()) remove_partner_path(scope);
   for (auto& fence : *access.mutable_fences()) {

@@ -23,7 +23,9 @@ from harness.waiting import wait_until
 REPLY_SIZE = 16
 # The fields of a line of SOCKET.clients.
 OTHER_WRITER_INDEX = 9
+OTHER_LOCAL_WRITER_INDEX = 12
 DIGEST_COUNT_INDEX = 14
+OTHER_ATTACH_ID_INDEX = -1
 REFUSAL = "the default export was volume 'data'"
 # Makes each connection from a new child, which exits without a disconnect. The parent has sockets
 # that do not listen, and with an address family as its argument, one that does.
@@ -62,6 +64,15 @@ def start_on_socket(cluster):
 def has_nonzero_field(gateway, field_index):
     lines = Path(f"{gateway.socket_path}.clients").read_text().split("\n")[1:]
     return any(line.split()[field_index] != "0" for line in lines if line)
+
+
+def run_other_process(gateway, operation):
+    subprocess.run(["qemu-io", "-f", "raw", "-c", f"{operation} 0 4k", gateway.get_uri("data")],
+                   check=True, stdout=subprocess.DEVNULL)
+
+
+def count_unread_bytes(handle):
+    return struct.unpack("i", fcntl.ioctl(handle.aio_get_fd(), termios.FIONREAD, bytes(4)))[0]
 
 
 def assert_default_export_is_refused(gateway):
@@ -194,17 +205,10 @@ def test_drained_client_of_a_shared_volume_resumes_unless_its_host_was_unmapped(
 
 @pytest.mark.parametrize("write_count, is_reply_read", [(1, True), (1, False), (8, False)])
 @pytest.mark.parametrize("other_write", ["none", "before-crash", "after-crash", "other-gateway",
-                                         "reading-gateway"])
+                                         "reading-gateway", "detached-gateway"])
 def test_client_may_not_resend_a_write_that_another_process_may_have_overwritten(
     cluster, start_on_socket, other_write, write_count, is_reply_read
 ):
-    def run_other_process(gateway, operation):
-        subprocess.run(["qemu-io", "-f", "raw", "-c", f"{operation} 0 4k", gateway.get_uri("data")],
-                       check=True, stdout=subprocess.DEVNULL)
-
-    def count_unread_bytes(handle):
-        return struct.unpack("i", fcntl.ioctl(handle.aio_get_fd(), termios.FIONREAD, bytes(4)))[0]
-
     with contextlib.ExitStack() as stack:
         with start_on_socket("data") as gateway:
             handle = gateway.connect("data")
@@ -216,7 +220,10 @@ def test_client_may_not_resend_a_write_that_another_process_may_have_overwritten
             wait_until(lambda: has_nonzero_field(gateway, DIGEST_COUNT_INDEX) != is_reply_read)
             run_other_process(gateway, "write" if other_write == "before-crash" else "read")
             gateway.process.kill()
-        if other_write.endswith("-gateway"):
+        if other_write == "detached-gateway":
+            with Gateway(cluster, ["data"]) as other:
+                run_other_process(other, "write")
+        elif other_write.endswith("-gateway"):
             run_other_process(stack.enter_context(Gateway(cluster, ["data"])),
                               "write" if other_write == "other-gateway" else "read")
         with start_on_socket("data") as gateway:
@@ -224,6 +231,83 @@ def test_client_may_not_resend_a_write_that_another_process_may_have_overwritten
             is_admitted = is_reply_read or other_write in ("none", "reading-gateway")
             with contextlib.nullcontext() if is_admitted else pytest.raises(nbd.Error):
                 gateway.connect("data").pwrite(bytes(BLOCK_SIZE), (write_count - 1) * BLOCK_SIZE)
+
+
+def crash_gateway_with_unread_reply(gateway, handle):
+    """Kill gateway after it has applied a write of zeros at offset 0 from handle."""
+    handle.aio_pwrite(nbd.Buffer(BLOCK_SIZE), 0)
+    wait_until(lambda: count_unread_bytes(handle) == REPLY_SIZE)
+    gateway.process.kill()
+
+
+@pytest.mark.parametrize("has_other_writer", [True, False])
+def test_resend_after_a_controller_restart_is_refused_only_after_a_detached_writer(
+    cluster, tmp_path, has_other_writer
+):
+    cluster.create_volume("data")
+    host_file = tmp_path / "db1.toml"
+    cluster.run("host", "create", "db1", "--output", str(host_file))
+    cluster.run("volume", "map", "data", "db1")
+    host = dataclasses.replace(cluster, host_file=host_file)
+    with Gateway(host, ["data"]) as earlier_gateway:
+        run_other_process(earlier_gateway, "write")
+    with tempfile.TemporaryDirectory() as directory:
+        socket_path = Path(directory) / "nbd.sock"
+        with Gateway(host, ["data"], socket_path=socket_path) as gateway:
+            handles = [gateway.connect("data")]
+            crash_gateway_with_unread_reply(gateway, handles[0])
+        if has_other_writer:
+            with Gateway(host, ["data"]) as other:
+                run_other_process(other, "write")
+        cluster.run("snapshot", "create", "data@checkpoint")
+        cluster.wait_for_pools(takeover_possible=True)
+        cluster.run("rolling-restart", "--ignore-host-paths")
+        with Gateway(host, ["data"], socket_path=socket_path) as gateway:
+            handles.append(gateway.connect("data"))
+            with pytest.raises(nbd.Error) if has_other_writer else contextlib.nullcontext():
+                handles[-1].pwrite(bytes(BLOCK_SIZE), 0)
+
+
+def test_resend_is_refused_after_a_second_attach_at_another_socket(cluster, start_on_socket):
+    def write_through_other_socket():
+        with Gateway(cluster, ["data"], socket_path=f"{gateway.socket_path}.other") as other:
+            run_other_process(other, "write")
+
+    with start_on_socket("data") as gateway:
+        handles = [gateway.connect("data")]
+        handles[0].pwrite(b"a" * BLOCK_SIZE, 0)
+        write_through_other_socket()
+        wait_until(lambda: has_nonzero_field(gateway, OTHER_ATTACH_ID_INDEX)
+                   and not has_nonzero_field(gateway, OTHER_LOCAL_WRITER_INDEX))
+        crash_gateway_with_unread_reply(gateway, handles[0])
+    write_through_other_socket()
+    with start_on_socket("data") as gateway:
+        handles.append(gateway.connect("data"))
+        with pytest.raises(nbd.Error):
+            handles[-1].pwrite(bytes(BLOCK_SIZE), 0)
+
+
+@pytest.mark.parametrize("operation", ["read", "write"])
+@pytest.mark.parametrize("resend_path", ["after-new-writes", "second-connection", "after-close"])
+def test_expected_resend_is_checked_on_every_connection_of_its_process(
+    start_on_socket, resend_path, operation
+):
+    with start_on_socket("data") as gateway:
+        handles = [gateway.connect("data")]
+        crash_gateway_with_unread_reply(gateway, handles[0])
+    with start_on_socket("data") as gateway:
+        handles.append(gateway.connect("data"))
+        run_other_process(gateway, operation)
+        if resend_path == "after-new-writes":
+            for index in range(1, 9):
+                handles[-1].aio_pwrite(nbd.Buffer(BLOCK_SIZE), index * BLOCK_SIZE)
+        else:
+            if resend_path == "after-close":
+                handles[-1].shutdown()
+            handles.append(gateway.connect("data"))
+        with pytest.raises(nbd.Error) if operation == "write" else contextlib.nullcontext():
+            handles[-1].pwrite(bytes(BLOCK_SIZE), 0)
+        handles[-1].pwrite(b"b" * BLOCK_SIZE, 0)
 
 
 def test_client_file_of_version_1_protects_the_default_export(cluster, start_on_socket):

@@ -55,7 +55,8 @@ std::string format_client_record(const ClientRecord& client, size_t connection_c
       client.writers.has_other_local_writer, client.may_be_overwritten,
       client.unconfirmed_digests.size());
   for (const uint64_t digest : client.unconfirmed_digests) line += fmt::format(" {}", digest);
-  return fmt::format("{} {}\n", line, client.writers.other_write_id);
+  return fmt::format("{} {} {}\n", line, client.writers.other_write_id,
+                     client.writers.other_attach_id);
 }
 
 // Reads the fields that follow the first nine.
@@ -70,7 +71,7 @@ void read_write_state(std::istream& file, ClientRecord& client) {
   for (uint64_t digest = 0; digest_count > 0 && file >> digest; --digest_count) {
     client.unconfirmed_digests.insert(digest);
   }
-  file >> client.writers.other_write_id;
+  file >> client.writers.other_write_id >> client.writers.other_attach_id;
 }
 
 // The files of earlier releases are not indexed, and are found only in the directory of own_path.
@@ -152,11 +153,14 @@ Result<uint64_t> ClientRegistry::add_connection(const std::vector<ClientRecord>&
                   [&client](const ClientRecord& record) { return record.usage > client.usage; });
     const auto replaced = std::ranges::max_element(earlier, {}, &ClientRecord::usage);
     is_file_current = is_file_current && replaced != earlier.end() && *replaced == client;
-    // After more writes than a record lists, a resend cannot be told from a new write.
-    if (replaced != earlier.end() && !replaced->unconfirmed_digests.empty() &&
-        !replaced->unconfirmed_digests.contains(nbd::kAnyWriteDigest)) {
-      expected_resends_.emplace(last_connection_id_, ExpectedResends{.record = *replaced});
+    for (const ClientRecord& record : earlier) {
+      // After more writes than a record lists, a resend cannot be told from a new write.
+      if (!record.unconfirmed_digests.empty() &&
+          !record.unconfirmed_digests.contains(nbd::kAnyWriteDigest)) {
+        expected_resends_.emplace(last_connection_id_, ExpectedResends{.record = record});
+      }
     }
+    mark_expected_resends(client.volume_name, client.writers);
     if (replaced != earlier.end() && --earlier_counts_[*replaced] == 0) {
       earlier_counts_.erase(*replaced);
     }
@@ -173,7 +177,6 @@ Result<uint64_t> ClientRegistry::add_connection(const std::vector<ClientRecord>&
 
 Status ClientRegistry::remove_connection(uint64_t connection_id, bool may_reconnect) {
   sole_writer_ids_.erase(connection_id);
-  expected_resends_.erase(connection_id);
   if (!may_reconnect) {
     connections_.erase(connection_id);
     return save_records();
@@ -186,7 +189,6 @@ Status ClientRegistry::remove_connection(uint64_t connection_id, bool may_reconn
 
 Status ClientRegistry::close_idle_connection(uint64_t connection_id) {
   sole_writer_ids_.erase(connection_id);
-  expected_resends_.erase(connection_id);
   remove_exited_processes();
   while (const auto node = connections_.extract(connection_id)) {
     ClientRecord& client = node.mapped();
@@ -241,11 +243,13 @@ uint64_t ClientRegistry::add_external_process(FileDescriptor pidfd) {
 void ClientRegistry::remove_exited_processes() {
   std::erase_if(external_pidfds_,
                 [](const auto& entry) { return has_process_exited(entry.second); });
-  std::erase_if(earlier_counts_, [this](const auto& entry) {
-    const ClientRecord& client = entry.first;
+  const auto has_exited = [this](const ClientRecord& client) {
     const bool is_narrowed = client.pidfs_inode != 0 && client.start_time != 0;
     return is_narrowed ? !external_pidfds_.contains(client.pidfs_inode) : !may_be_running(client);
-  });
+  };
+  std::erase_if(earlier_counts_, [&](const auto& entry) { return has_exited(entry.first); });
+  std::erase_if(expected_resends_,
+                [&](const auto& entry) { return has_exited(entry.second.record); });
 }
 
 std::set<pid_t> ClientRegistry::list_process_ids(uint64_t connection_id) const {
@@ -287,25 +291,56 @@ bool ClientRegistry::mark_overwritten_records(uint64_t writing_connection_id) {
   return has_changed;
 }
 
-Status ClientRegistry::admit_resend(uint64_t connection_id, uint64_t digest) {
-  const auto [begin, end] = expected_resends_.equal_range(connection_id);
-  for (auto entry = begin; entry != end; ++entry) {
-    entry->second.has_written = true;
-    ClientRecord& record = entry->second.record;
-    if (record.may_be_overwritten && record.unconfirmed_digests.contains(digest)) {
-      return nbd::make_resend_error();
-    }
-    record.unconfirmed_digests.erase(digest);
-  }
-  return {};
+bool ClientRegistry::may_resend_on(uint64_t connection_id, const ClientRecord& record) const {
+  const auto [begin, end] = connections_.equal_range(connection_id);
+  return std::any_of(begin, end, [&record](const auto& entry) {
+    ClientRecord client = entry.second;
+    client.is_default_export = record.is_default_export;  // Both export names reach the volume.
+    return client.volume_name == record.volume_name && have_same_process_and_export(record, client);
+  });
 }
 
-void ClientRegistry::update_expected_resends(const std::string& volume_name,
-                                             const WriterState& writers, TimePoint now) {
+bool ClientRegistry::has_expected_resends(uint64_t connection_id) const {
+  return std::ranges::any_of(expected_resends_, [&](const auto& entry) {
+    return may_resend_on(connection_id, entry.second.record);
+  });
+}
+
+Status ClientRegistry::admit_resend(uint64_t connection_id, uint64_t digest) {
+  // The records of a proxy, and those with the process ID 0, stand for several clients.
+  const std::set<pid_t> process_ids = list_process_ids(connection_id);
+  const bool is_single_client = process_ids.size() == 1 && !process_ids.contains(0);
+  Status status;
+  for (auto& [first_connection_id, resends] : expected_resends_) {
+    ClientRecord& record = resends.record;
+    if (!may_resend_on(connection_id, record)) continue;
+    const bool is_own_record = is_single_client || first_connection_id == connection_id ||
+                               !connections_.contains(first_connection_id);
+    resends.has_written |= is_own_record;
+    if (record.may_be_overwritten && record.unconfirmed_digests.contains(digest)) {
+      status = nbd::make_resend_error();
+    } else if (is_own_record) {
+      record.unconfirmed_digests.erase(digest);
+    }
+  }
+  std::erase_if(expected_resends_,
+                [](const auto& entry) { return entry.second.record.unconfirmed_digests.empty(); });
+  return status;
+}
+
+void ClientRegistry::mark_expected_resends(const std::string& volume_name,
+                                           const WriterState& writers) {
   for (auto& [connection_id, resends] : expected_resends_) {
     ClientRecord& record = resends.record;
     if (record.volume_name != volume_name) continue;
     record.may_be_overwritten |= may_other_local_writer_have_written(record.writers, writers);
+  }
+}
+
+void ClientRegistry::update_expected_resends(const std::string& volume_name,
+                                             const WriterState& writers, TimePoint now) {
+  mark_expected_resends(volume_name, writers);
+  for (auto& [connection_id, resends] : expected_resends_) {
     if (resends.has_written) {
       resends.expiry_time = std::min(resends.expiry_time, now + nbd::kResendPeriod);
     }
@@ -318,9 +353,6 @@ Status ClientRegistry::record_write_activity(uint64_t connection_id,
                                              std::optional<uint64_t> digest) {
   const auto [begin, end] = connections_.equal_range(connection_id);
   if (begin == end) return {};
-  if (Status status = digest ? admit_resend(connection_id, *digest) : Status(); !status) {
-    return status;
-  }
   // The file need not change while it shows any write for another connection of the process.
   bool is_file_sufficient = false;
   for (const auto& [other_id, other] : connections_) {

@@ -81,6 +81,11 @@ class ClientRegistry {
   Status narrow_external_record(uint64_t connection_id);
   // Returns read_pidfs_inode().
   uint64_t add_external_process(FileDescriptor pidfd);
+  // True if the process of the connection may still resend a write of an interrupted one. Only
+  // add_connection() can make it true.
+  [[nodiscard]] bool has_expected_resends(uint64_t connection_id) const;
+  // Fails if digest is that of an expected resend which could undo another process's write.
+  Status admit_resend(uint64_t connection_id, uint64_t digest);
   // See NegotiatedExport::record_write_activity.
   Status record_write_activity(uint64_t connection_id, std::optional<uint64_t> digest);
   // Marks the expected resends that could undo a write of writers, and removes the expired ones.
@@ -94,15 +99,17 @@ class ClientRegistry {
   [[nodiscard]] Status save_records() const;
 
  private:
-  // The writes that a reconnected client may still resend. Not stored in the file.
+  // The writes that a reconnected process may still resend, on any connection. Not stored in the
+  // file.
   struct ExpectedResends {
-    ClientRecord record;  // The one that the connection has replaced.
+    ClientRecord record;  // Of an interrupted connection.
     bool has_written = false;
     TimePoint expiry_time = TimePoint::max();
   };
 
-  // Fails if digest is that of an expected resend which could undo another process's write.
-  Status admit_resend(uint64_t connection_id, uint64_t digest);
+  // True if the connection has the process and the volume of record.
+  [[nodiscard]] bool may_resend_on(uint64_t connection_id, const ClientRecord& record) const;
+  void mark_expected_resends(const std::string& volume_name, const WriterState& writers);
   // Returns the processes of a connection: its peer, and the parent of a proxy's child.
   [[nodiscard]] std::set<pid_t> list_process_ids(uint64_t connection_id) const;
   [[nodiscard]] bool is_other_process_writing(const ClientRecord& client) const;
@@ -114,8 +121,9 @@ class ClientRegistry {
   uint64_t boot_id_;
   // The number of interrupted connections with each record.
   std::map<ClientRecord, size_t> earlier_counts_;
-  std::multimap<uint64_t, ClientRecord> connections_;          // By connection ID.
-  std::multimap<uint64_t, ExpectedResends> expected_resends_;  // By connection ID.
+  std::multimap<uint64_t, ClientRecord> connections_;  // By connection ID.
+  // By the ID of the connection that added them, which they outlive.
+  std::multimap<uint64_t, ExpectedResends> expected_resends_;
   uint64_t last_connection_id_ = 0;
   // The connections beside which no other process has written since begin_confirmation().
   std::set<uint64_t> sole_writer_ids_;

@@ -1,6 +1,7 @@
 #include "host/gateway/reconnect_guard.h"
 
 #include <algorithm>
+#include <atomic>
 #include <iterator>
 #include <mutex>
 
@@ -109,6 +110,8 @@ class ReconnectGuard final : public nbd::ConnectionServer {
       return forward_error(connection_id);
     }
     negotiated.connection_id = *connection_id;
+    last_connection_id_ = *connection_id;
+    negotiated.admit_write = make_resend_check(*connection_id);
     negotiated.record_write_activity = [this, id = *connection_id](std::optional<uint64_t> digest) {
       const std::scoped_lock activity_lock(registry_mutex_);
       return registry_.record_write_activity(id, digest);
@@ -152,6 +155,21 @@ class ReconnectGuard final : public nbd::ConnectionServer {
   }
 
  private:
+  // Without expected resends, the result needs neither a digest nor the mutex until the next
+  // handshake.
+  nbd::WriteCheck make_resend_check(uint64_t connection_id) {
+    return [this, connection_id, checked_connection_id = uint64_t{0}](
+               absl::FunctionRef<uint64_t()> compute_digest) mutable -> Status {
+      if (checked_connection_id == last_connection_id_) return {};
+      const uint64_t digest = compute_digest();
+      const std::scoped_lock lock(registry_mutex_);
+      Status status = registry_.admit_resend(connection_id, digest);
+      if (!registry_.has_expected_resends(connection_id))
+        checked_connection_id = last_connection_id_;
+      return status;
+    };
+  }
+
   // Writers that have come and gone while a client was connected must not count against it,
   // unless it may still resend a write that preceded theirs.
   Task<> track_writers(size_t export_index) {
@@ -240,6 +258,7 @@ class ReconnectGuard final : public nbd::ConnectionServer {
   uint64_t boot_id_;
   std::mutex registry_mutex_;  // The threads of server_ record their writes.
   ClientRegistry registry_;
+  std::atomic<uint64_t> last_connection_id_ = 0;  // Changes only under registry_mutex_.
   std::unique_ptr<nbd::ConnectionServer> server_;
   bool is_stopping_ = false;
   Logger logger_{"nbd"};

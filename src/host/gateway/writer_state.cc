@@ -41,11 +41,13 @@ bool has_other_local_writer(const WriterIdentity& gateway, const proto::VolumeAc
 WriterState make_writer_state(const WriterIdentity& gateway, const proto::VolumeAccess& access,
                               uint64_t change_count, const proto::LastWrites& last_writes) {
   const bool is_last_writer = last_writes.writer_digest() == compute_writer_digest(gateway);
+  const bool is_last_socket = access.last_socket_digest() == derive_writer_id(gateway.socket_path);
   return {.change_count = change_count,
           .has_other_writer = has_other_writer(gateway, access),
           .has_other_local_writer = has_other_local_writer(gateway, access),
           .other_write_id =
-              is_last_writer ? last_writes.other_writer_write_id() : last_writes.write_id()};
+              is_last_writer ? last_writes.other_writer_write_id() : last_writes.write_id(),
+          .other_attach_id = access.socket_change_count() - (is_last_socket ? 1 : 0)};
 }
 
 bool is_attached_writer(const WriterIdentity& gateway, const proto::VolumeAccess& access) {

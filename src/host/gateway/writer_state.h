@@ -15,6 +15,9 @@ struct WriterState {
   bool has_other_local_writer = false;
   // Changes with each write that is not from this gateway's socket. 0 if the pool reports none.
   uint64_t other_write_id = 0;
+  // While has_other_local_writer is false, changes when a writer with another socket path attaches.
+  // A takeover, restart or move does not change it. 0 below feature level 4.
+  uint64_t other_attach_id = 0;
 
   auto operator<=>(const WriterState&) const = default;
 };
@@ -36,7 +39,8 @@ inline bool may_other_writer_have_written(const WriterState& earlier, const Writ
 
 inline bool may_other_local_writer_have_written(const WriterState& earlier,
                                                 const WriterState& current) {
-  return (earlier.has_other_local_writer || current.has_other_local_writer) &&
+  return (earlier.has_other_local_writer || current.has_other_local_writer ||
+          earlier.other_attach_id != current.other_attach_id) &&
          (earlier.other_write_id == 0 || earlier.other_write_id != current.other_write_id);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -9,6 +11,9 @@
 #include "host/nbd/nbd_export.h"
 
 namespace pairstore::nbd {
+
+// compute_digest returns the write's compute_write_digest(). An error fails that write.
+using WriteCheck = std::function<Status(absl::FunctionRef<uint64_t()> compute_digest)>;
 
 struct NegotiatedExport {
   size_t export_index = 0;
@@ -33,6 +38,8 @@ struct NegotiatedExport {
   // If not null, the transmission clears it at its end if the client has read the reply to every
   // write that was submitted to the pool.
   std::shared_ptr<std::atomic<bool>> may_repeat_write;
+  // Optional. The transmission calls it on its own thread, before every write.
+  WriteCheck admit_write;
   // Optional. The transmission calls it on its own thread. Before it submits a write, it passes
   // the write's digest, or after a few writes kAnyWriteDigest and nothing further. An error fails
   // that write. It passes nullopt, and starts anew, once the client has read all write replies.

@@ -117,6 +117,10 @@ Status Transmission::begin_write(const Request& request) {
       return make_resend_error();
     }
   }
+  if (negotiated_.admit_write) {
+    Status status = negotiated_.admit_write([&request] { return request.compute_digest(); });
+    if (!status) return status;
+  }
   if (!negotiated_.record_write_activity || recorded_write_count_ > kMaxRecordedDigestCount)
     return {};
   if (recorded_write_count_ == 0 && clock_.get_time() >= next_write_start_time_) {

@@ -59,7 +59,9 @@ void VolumeClaim::load(const proto::VolumeAccess& access) {
       .fenced_nqn_digests = {access.fenced_nqn_digests().begin(),
                              access.fenced_nqn_digests().end()},
       .fenced_client_ids = {access.fenced_client_ids().begin(), access.fenced_client_ids().end()},
-      .last_forgotten_client_id = access.last_forgotten_client_id()};
+      .last_forgotten_client_id = access.last_forgotten_client_id(),
+      .socket_change_count = access.socket_change_count(),
+      .last_socket_digest = access.last_socket_digest()};
   for (const auto& scope : access.follower_scopes()) {
     follower_scopes.insert(decode_writer_identity(scope));
   }
@@ -120,6 +122,8 @@ void VolumeClaim::save(ClaimRules rules, bool includes_client_ids,
   access.mutable_fenced_nqn_digests()->Add(fenced_nqn_digests.begin(), fenced_nqn_digests.end());
   access.mutable_fenced_client_ids()->Add(fenced_client_ids.begin(), fenced_client_ids.end());
   access.set_last_forgotten_client_id(last_forgotten_client_id);
+  access.set_socket_change_count(socket_change_count);
+  access.set_last_socket_digest(last_socket_digest);
   for (const WriterIdentity& path : former_paths) {
     *access.add_former_paths() = encode_writer_identity(path);
   }

@@ -88,6 +88,8 @@ struct VolumeClaim {
   std::set<WriterIdentity> follower_scopes;  // See proto::VolumeAccess.
   ClientId last_forgotten_client_id = 0;     // See proto::VolumeAccess.
   std::vector<WriterIdentity> former_paths;  // See proto::VolumeAccess.
+  uint64_t socket_change_count = 0;          // See proto::VolumeAccess.
+  uint64_t last_socket_digest = 0;           // See proto::VolumeAccess.
 
   void load(const proto::VolumeAccess& access);
   void save(ClaimRules rules, bool includes_client_ids, proto::VolumeAccess& access) const;

@@ -1,5 +1,7 @@
 #include "pool/access/writer_claims.h"
 
+#include <utility>
+
 #include "base/test_hooks.h"
 #include "protocol/host_rules.h"
 #include "protocol/writer_change_count.h"
@@ -194,6 +196,10 @@ void WriterClaims::join_writer(VolumeId volume_id, VolumeClaim::Writer& entry,
                                const WriterSession& writer) {
   VolumeClaim& claim = get_mutable_claim(volume_id);
   entry.client_ids.insert(writer.client_id);
+  if (has_strict_fences_) {
+    const uint64_t digest = derive_writer_id(writer.identity.socket_path);
+    if (std::exchange(claim.last_socket_digest, digest) != digest) ++claim.socket_change_count;
+  }
   if (!entry.absent_instance_digests.empty()) {
     entry.absent_instance_digests.erase(derive_writer_id(get_instance_name(writer.client_id)));
   }
@@ -337,6 +343,11 @@ void WriterClaims::remove_writer(VolumeId volume_id, const WriterIdentity& ident
   merge_expired_clients(writer.mapped().expired_client_ids, claim.fenced_client_ids, claim);
   for (const ClientId client_id : writer.mapped().client_ids)
     volumes_by_client_.erase({client_id, volume_id});
+  // The remaining writers must see socket_change_count rise if this socket path joins again.
+  if (!claim.writers.empty() &&
+      claim.last_socket_digest == derive_writer_id(writer.key().socket_path)) {
+    claim.last_socket_digest = 0;
+  }
   // Of the writers that have shared the volume, the one that stays longest is the last.
   if (has_strict_fences_ && !claim.is_held) {
     claim.last_writer =

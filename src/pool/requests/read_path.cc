@@ -14,10 +14,14 @@ namespace pairstore {
 namespace {
 
 void add_last_writes(const proto::Query& query, const std::string& pool_name,
-                     const LastWriteTable& last_writes, proto::QueryResult& result) {
+                     const PoolState& state, proto::QueryResult& result) {
   if (!query.includes_last_writes() || result.volumes_size() != 1) return;
   proto::VolumeInfo& info = *result.mutable_volumes(0);
-  *info.mutable_last_writes() = last_writes.describe_volume(pool_name, info.id());
+  *info.mutable_last_writes() = state.get_last_writes().describe_volume(pool_name, info.id());
+  // A registered host's result lacks these fields otherwise.
+  const VolumeClaim& claim = state.get_access().get_claims().get_claim(info.id());
+  info.mutable_access()->set_socket_change_count(claim.socket_change_count);
+  info.mutable_access()->set_last_socket_digest(claim.last_socket_digest);
 }
 
 }  // namespace
@@ -118,7 +122,7 @@ void ReadPath::handle_query(const RequestContext& context, ByteSpan payload) {
           .ByteSizeLong();
     };
     status = fill_query_page(*query, volumes, add_volume, result);
-    add_last_writes(*query, pool_name_, state_.get_last_writes(), result);
+    add_last_writes(*query, pool_name_, state_, result);
     if (query->writer_activity_milliseconds() > 0 && result.volumes_size() == 1) {
       add_active_writers(std::chrono::milliseconds(query->writer_activity_milliseconds()), result);
     }

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """An expected resend is refused, whichever requests and connections of its client precede it.
 
 A client's only write, of O, is applied, and the gateway crashes before the client reads the reply.

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A resent write does not undo the write of a gateway that has detached before the crash.
 
 A client's write of O is applied, and the client does not read the reply. While its gateway runs, a
