@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A resent write that could undo another process's write stays refused for 60 s.
 
 A client's write of O is applied, and its gateway crashes before the client reads the reply. The
