@@ -27,6 +27,7 @@ class LinuxIscsiHost(StockHost):
     def __init__(self, cluster: Cluster, guest: Guest, package_directory: Path) -> None:
         super().__init__(cluster, guest)
         self.identity = IscsiHost.register(cluster, HOST_NAME)
+        self._wwids: dict[str, str] = {}
         guest.run(f"""
             modprobe --all overlay
             mount -t overlay -o lowerdir={package_directory}/usr:/usr overlay /usr
@@ -58,9 +59,15 @@ class LinuxIscsiHost(StockHost):
                            iscsiadm -m node -T {lun['target']} -o update {options}""")
         self.guest.run(f"iscsiadm -m node -T {lun['target']} --login", None, GUEST_TIMEOUT_SECONDS)
 
+    def get_wwid(self, volume: str) -> str:
+        """Cache the WWID, because `iscsi list` fails while any pool is in a takeover."""
+        if volume not in self._wwids:
+            self._wwids[volume] = self.identity.find_lun(volume)["wwid"]
+        return self._wwids[volume]
+
     def list_path_states(self, volume: str) -> list[str]:
         """Return what multipathd's checker says of each path of the volume, sorted."""
-        wwid = self.identity.find_lun(volume)["wwid"]
+        wwid = self.get_wwid(volume)
         lines = self.guest.run("multipathd show paths raw format '%m %T'", None).splitlines()
         return sorted(line.split()[1] for line in lines if line.startswith(f"{wwid} "))
 
@@ -68,7 +75,7 @@ class LinuxIscsiHost(StockHost):
         """Return the multipath device of volume, by default once it has both paths."""
         wait_until(lambda: self.list_path_states(volume) == expected_states.split(),
                    f"the paths of {volume} are {expected_states}", GUEST_TIMEOUT_SECONDS, 0.3)
-        device = f"/dev/mapper/{self.identity.find_lun(volume)['wwid']}"
+        device = f"/dev/mapper/{self.get_wwid(volume)}"
         wait_until(lambda: self.guest.run(f"[ ! -b {device} ] || echo found"), f"{device} exists")
         return device
 
