@@ -6,13 +6,13 @@ The pools return with no command, unless a node that may hold a newer write stay
 import shutil
 import time
 from pathlib import Path
-from typing import Callable, Sequence
+from typing import Callable, Optional, Sequence
 
 import pytest
 
 from faults.isolated_pair import OWNER, PARTNER, IsolatedPair
 from faults.recorded_load import RecordedLoad
-from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS
+from harness.cluster import CONTROLLERS, SHELVES, WATCHDOGS, JsonObject
 from harness.waiting import wait_until
 
 BOOT_ID_OFFSET = 32  # In the header of a journal region.
@@ -134,8 +134,17 @@ def test_one_log_disk_is_lost_with_the_power(
         path.with_suffix(".old").rename(path)
     pair.throttle_shelves("0")
     pair.start_nodes(*SHELVES, *CONTROLLERS)
-    # No pool waits for a log disk that its record excludes, as it can a throttled one.
-    pair.cluster.continue_without(OWNER, is_wait_required=False)
+    pair.cluster.wait_for_pools(PARTNER, state="online")  # It has all three log disks.
+
+    def get_settled_pool() -> Optional[JsonObject]:
+        pool = pair.get_pool()
+        is_waiting = f"only the log disk of {shelf} can rule out" in pool["reason"]
+        # No pool waits for a log disk that its record excludes, as it can a throttled one.
+        return pool if is_waiting or pool["state"] == "online" else None
+
+    pool = wait_until(get_settled_pool, f"the pool is online, or waits for {shelf} alone")
+    if pool["state"] != "online":
+        assert "rolled back" not in pair.cluster.run("takeover", OWNER, "--from-disk-log").stdout
     pair.restore_redundancy()
     load.verify(is_service_promised=False)
 

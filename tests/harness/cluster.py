@@ -102,20 +102,10 @@ class Cluster:
     def stop(self) -> None:
         self.run_dev("down")
 
-    def continue_without(self, controller: str, is_wait_required: bool = True) -> None:
-        """Wait until a pool waits for an absent node, and let the partner of controller go on.
-
-        Unless is_wait_required, every pool may come online by itself instead.
-        """
-        def get_outcome() -> Optional[str]:
-            pools = self.get_pools()
-            if any("can rule out a newer write" in pool["reason"] for pool in pools):
-                return "waiting"
-            is_online = all(pool["state"] == "online" for pool in pools)
-            return "online" if is_online and not is_wait_required else None
-
-        if wait_until(get_outcome, "a pool waits for an absent node") == "online":
-            return
+    def continue_without(self, controller: str) -> None:
+        """Wait until a pool waits for an absent node, and let the partner of controller go on."""
+        wait_until(lambda: any("can rule out a newer write" in pool["reason"]
+                               for pool in self.get_pools()), "a pool waits for an absent node")
         assert "rolled back" not in self.run("takeover", controller, "--from-disk-log").stdout
 
     def create_volume(self, name: str, size: str = "64M", controller: str = "pair0-a") -> str:
