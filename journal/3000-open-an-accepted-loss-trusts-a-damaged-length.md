@@ -1,11 +1,11 @@
-# An accepted loss trusts a damaged length
+# An accepted loss trusted a damaged length
 
 A model that had not written the code found it. One byte of the last write's length was damaged in the only journal, so 4 KiB became 196 KiB.
 `--accept-data-loss` made the 48 blocks after the write unreadable, which held checkpointed data. b565d36 rolls back to before the write, and keeps them.
 
-**Cause.** `has_wrong_header_byte` in `src/ha/recovery/record_evidence.cc` computes the payload's part of the checksum once, with the damaged length, so no
-other value of a length byte can match. `try_skip_damaged_write` confirms a length through the next header, but not for the last acknowledged record.
+**Cause.** The search for one wrong header byte computed the payload's part of the checksum once, with the damaged length, so no other value of a
+length byte could match. The next header confirms a length, but the last acknowledged record has none.
 
-**Fix.** None yet. For the bytes of `length`, the search could call `JournalCopy::compute_crc` with each consistent candidate, as `has_flipped_bit` does.
+**Fix.** The header checksum of [2743](2743-an-accepted-loss-trusted-a-damaged-header.md) replaced that search, and covers the length.
 
-**Test.** `tests/reproducers/admitted/damaged_length_destroys_other_data.py`, which is expected to fail.
+**Test.** `tests/reproducers/admitted/damaged_length_destroys_other_data.py`.

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """An accepted loss of the last write changes no other range.
 
 With journal.sync off, both controllers crash, and the partner's journal is lost. One byte of the
