@@ -44,11 +44,17 @@ def run_case():
             handle = gateway.connect("other")
             writer = threading.Thread(target=write_and_damage, args=(pool,), daemon=True)
             writer.start()
-            while writer.is_alive() and not pool.get_status()["checkpoint_obstacle"]:
-                time.sleep(0.5)
-            other_writer = threading.Thread(target=overwrite_volume, args=(handle,), daemon=True)
-            other_writer.start()
-            other_writer.join(20)
+            # A checkpoint can succeed after a failed one, so only the last round rules the bug out.
+            while True:
+                while writer.is_alive() and not pool.get_status()["checkpoint_obstacle"]:
+                    time.sleep(0.5)
+                is_damage_complete = not writer.is_alive()
+                other_writer = threading.Thread(target=overwrite_volume, args=(handle,),
+                                                daemon=True)
+                other_writer.start()
+                other_writer.join(20)
+                if other_writer.is_alive() or is_damage_complete:
+                    break
             return other_writer.is_alive(), (
                 f"writes of the undamaged volume hang for 20 s: {other_writer.is_alive()}; "
                 f"checkpoint_obstacle is {pool.get_status()['checkpoint_obstacle']!r}")
