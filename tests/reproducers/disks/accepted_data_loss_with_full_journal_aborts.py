@@ -12,9 +12,9 @@ aborts, also after the disks have recovered, and takes the pair's other pool wit
 import signal
 import time
 
-from equal_crc_support import IS_CONTROL, attach_volume, renew_boot_id, run_script
+from equal_crc_support import IS_CONTROL, attach_volume, renew_boot_id
 from reproducers.takeover.pair_support import (
-    CONTROLLERS, WATCHDOGS, Pair, SetupError, Subnet, wait_until
+    CONTROLLERS, WATCHDOGS, Pair, SetupError, Subnet, run_script, wait_until
 )
 
 # Their deletions use up the part of the journal that is reserved for deletions.

@@ -4,7 +4,6 @@ import struct
 import subprocess
 import sys
 import time
-import traceback
 import uuid
 import zlib
 
@@ -58,14 +57,3 @@ def read_range(handle, length, offset, timeout):
             return None
         handle.poll(100)
     return bytes(buffer.to_bytearray())
-
-
-def run_script(main):
-    """Exit with the result of main(), or with 2 if it raises an exception."""
-    try:
-        status = main()
-    except Exception as error:
-        traceback.print_exc()
-        print(f"set-up failed: {error}")
-        status = 2
-    sys.exit(status)

@@ -14,9 +14,9 @@ import signal
 import sys
 import time
 
-from equal_crc_support import (
-    SECTOR_SIZE, attach_volume, make_sector, read_range, renew_boot_id, run_script)
-from reproducers.takeover.pair_support import CONTROLLERS, WATCHDOGS, Pair, SetupError, wait_until
+from equal_crc_support import SECTOR_SIZE, attach_volume, make_sector, read_range, renew_boot_id
+from reproducers.takeover.pair_support import (
+    CONTROLLERS, WATCHDOGS, Pair, SetupError, run_script, wait_until)
 
 PAGE_SIZE = 4096
 WRITE_SIZE = 16384

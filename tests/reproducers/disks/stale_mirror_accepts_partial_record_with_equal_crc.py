@@ -12,8 +12,8 @@ the previous lap's bytes after it for the whole record. --control uses a CRC-32 
 
 import time
 
-from equal_crc_support import SECTOR_SIZE, attach_volume, make_sector, read_range, run_script
-from reproducers.takeover.pair_support import Pair, SetupError, Subnet, wait_until
+from equal_crc_support import SECTOR_SIZE, attach_volume, make_sector, read_range
+from reproducers.takeover.pair_support import Pair, SetupError, Subnet, run_script, wait_until
 
 WRITE_SIZE = 256 * 1024
 

@@ -17,7 +17,7 @@ import sys
 import uuid
 
 import nbd
-from pair_support import CONTROLLERS, WATCHDOGS, Pair, SetupError, Subnet, wait_until
+from pair_support import CONTROLLERS, WATCHDOGS, Pair, SetupError, Subnet, run_script, wait_until
 
 
 def reboot_controllers(pair):
@@ -80,12 +80,12 @@ def run_case(is_control):
         return 0
 
 
+def main():
+    for _ in range(10):
+        if (status := run_case("--control" in sys.argv)) is not None:
+            return status
+    raise SetupError("the mirror became stale during each of 10 shutdowns")
+
+
 if __name__ == "__main__":
-    try:
-        for _ in range(10):
-            if (status := run_case("--control" in sys.argv)) is not None:
-                sys.exit(status)
-        raise SetupError("the mirror became stale during each of 10 shutdowns")
-    except (SetupError, nbd.Error, subprocess.SubprocessError) as error:
-        print(f"set-up failed: {error}")
-        sys.exit(2)
+    run_script(main)

@@ -12,10 +12,9 @@ import hashlib
 import signal
 import sys
 import time
-import traceback
 
 import nbd
-from pair_support import Pair, SetupError, wait_until
+from pair_support import Pair, SetupError, run_script, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 LABEL_SIZE = 8192  # The shelf itself rewrites the labels.
@@ -66,8 +65,4 @@ def main():
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(main())
-    except Exception:
-        traceback.print_exc()
-        sys.exit(2)
+    run_script(main)

@@ -15,7 +15,7 @@ import threading
 import time
 
 import nbd
-from pair_support import MACHINES, Pair, SetupError, Subnet, wait_until
+from pair_support import MACHINES, Pair, SetupError, Subnet, run_script, wait_until
 
 POOL_COUNT = 8
 LOSS_PERCENT = 65
@@ -87,8 +87,4 @@ def run_case(is_control):
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(run_case("--control" in sys.argv))
-    except (SetupError, nbd.Error) as error:
-        print(f"set-up failed: {error}")
-        sys.exit(2)
+    run_script(lambda: run_case("--control" in sys.argv))

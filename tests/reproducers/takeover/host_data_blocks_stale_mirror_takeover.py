@@ -15,7 +15,7 @@ import sys
 import time
 
 import nbd
-from pair_support import Pair, SetupError, Subnet, wait_until
+from pair_support import Pair, SetupError, Subnet, run_script, wait_until
 
 CHUNK_SIZE = 256 * 1024
 TABLE_SIZE = 24 * 1024 * 1024  # Exceeds the pool's 16 MiB of journal.
@@ -77,8 +77,4 @@ def run_case(is_control):
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(run_case("--control" in sys.argv))
-    except (SetupError, nbd.Error) as error:
-        print(f"set-up failed: {error}")
-        sys.exit(2)
+    run_script(lambda: run_case("--control" in sys.argv))

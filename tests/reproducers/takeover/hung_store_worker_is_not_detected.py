@@ -18,7 +18,7 @@ import threading
 import time
 
 import nbd
-from pair_support import Pair, SetupError, wait_until
+from pair_support import Pair, SetupError, run_script, wait_until
 
 from harness.threads import stop_thread
 
@@ -73,7 +73,10 @@ def run_case(is_control):
             return 1 if is_stalled else 0
         for attempt in range(1, 6):
             # Below 40% of the journal, a burst of writes posts a callback to the worker.
-            wait_until(lambda: pair.get_pool()["journal_used_bytes"] > JOURNAL_SIZE // 2, 10)
+            if not wait_until(
+                lambda: pair.get_pool()["journal_used_bytes"] > JOURNAL_SIZE // 2, 60
+            ):
+                raise SetupError(f"journal_used_bytes is at most {JOURNAL_SIZE // 2} after 60 s")
             wait_for_running_checkpoint(pair)
             process = pair.processes["a"]
             # The first thread with the name "worker" is the store worker.
@@ -104,8 +107,4 @@ def run_case(is_control):
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(run_case("--control" in sys.argv))
-    except (SetupError, nbd.Error) as error:
-        print(f"set-up failed: {error}")
-        sys.exit(2)
+    run_script(lambda: run_case("--control" in sys.argv))

@@ -6,8 +6,10 @@ import secrets
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import time
+import traceback
 from pathlib import Path
 
 from faults.network import Network, Subnet
@@ -195,3 +197,14 @@ class Pair:
 
     def read_log(self, name):
         return (self.directory / "log" / f"{name}.log").read_text(errors="replace")
+
+
+def run_script(main):
+    """Exit with the result of main(), or with 2 if it raises an exception."""
+    try:
+        status = main()
+    except Exception as error:
+        traceback.print_exc()
+        print(f"set-up failed: {error}")
+        status = 2
+    sys.exit(status)

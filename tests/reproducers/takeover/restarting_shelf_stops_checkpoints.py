@@ -15,7 +15,7 @@ import sys
 import time
 
 import nbd
-from pair_support import Pair, SetupError
+from pair_support import Pair, run_script
 
 MIB = 1024 * 1024
 REQUEST_SIZE = 256 * 1024
@@ -66,8 +66,4 @@ def run_case(is_control):
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(run_case("--control" in sys.argv))
-    except (SetupError, nbd.Error) as error:
-        print(f"set-up failed: {error}")
-        sys.exit(2)
+    run_script(lambda: run_case("--control" in sys.argv))

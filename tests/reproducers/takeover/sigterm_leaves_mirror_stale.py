@@ -16,7 +16,7 @@ import threading
 import time
 
 import nbd
-from pair_support import Pair, SetupError, wait_until
+from pair_support import Pair, run_script, wait_until
 
 POOL_COUNT = 8
 
@@ -74,8 +74,4 @@ def run_case(is_control):
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(run_case("--control" in sys.argv))
-    except (SetupError, nbd.Error) as error:
-        print(f"set-up failed: {error}")
-        sys.exit(2)
+    run_script(lambda: run_case("--control" in sys.argv))

@@ -11,7 +11,7 @@ import sys
 import time
 
 import nbd
-from pair_support import Pair, SetupError, wait_until
+from pair_support import Pair, SetupError, run_script, wait_until
 
 from faults.network import Subnet
 
@@ -42,8 +42,4 @@ def run_case(is_control):
 
 
 if __name__ == "__main__":
-    try:
-        sys.exit(run_case("--control" in sys.argv))
-    except (SetupError, nbd.Error) as error:
-        print(f"set-up failed: {error}")
-        sys.exit(2)
+    run_script(lambda: run_case("--control" in sys.argv))
