@@ -167,6 +167,17 @@ void JournalCopy::add_loaded_range(uint64_t begin_offset, uint64_t end_offset) {
   loaded_ranges_[begin_offset] = end_offset;
 }
 
+Task<Bytes> JournalCopy::read_checkpointed_blocks(uint64_t begin_offset, uint64_t end_offset) {
+  Bytes blocks(end_offset - begin_offset);
+  for (uint64_t offset = begin_offset; offset < end_offset;) {
+    const size_t size =
+        ring_->get_contiguous_bytes(offset, std::min(offset + kMaxReadSize, end_offset)).size();
+    co_await read_blocks(offset, std::span(blocks).subspan(offset - begin_offset, size));
+    offset += size;
+  }
+  co_return blocks;
+}
+
 // One bad sector fails a whole read, so a failed read is repeated block by block.
 Task<> JournalCopy::read_blocks(uint64_t offset, MutableByteSpan destination) {
   if (!reader_) co_return;
@@ -220,10 +231,22 @@ std::optional<ParityDescriptor> JournalCopy::find_parity_descriptor(uint64_t end
 }
 
 Task<bool> JournalCopy::try_repair_group(ParityDescriptor descriptor) {
-  if (descriptor.begin_offset < align_down(ring_->get_tail().offset, kBlockSize)) co_return false;
-  co_await load_bytes(descriptor.begin_offset, descriptor.end_offset, descriptor.end_offset);
-  const std::map<uint64_t, Bytes> sectors = rebuild_wrong_sectors(
-      descriptor, [this](uint64_t offset) { return find_bytes(offset, kSectorSize); });
+  if (descriptor.end_offset - descriptor.begin_offset > ring_->get_capacity()) co_return false;
+  const uint64_t tail_block_offset = align_down(ring_->get_tail().offset, kBlockSize);
+  const uint64_t prefix_offset =
+      std::min(align_down(descriptor.begin_offset, kBlockSize), tail_block_offset);
+  // A checkpoint can end inside the group. A lane's digest rejects bytes of a later lap.
+  const Bytes prefix = co_await read_checkpointed_blocks(prefix_offset, tail_block_offset);
+  if (!prefix.empty() && !is_reachable()) co_return false;
+  co_await load_bytes(std::max(descriptor.begin_offset, tail_block_offset), descriptor.end_offset,
+                      descriptor.end_offset);
+  std::map<uint64_t, Bytes> sectors =
+      rebuild_wrong_sectors(descriptor, [&](uint64_t offset) -> std::optional<ByteSpan> {
+        if (offset >= tail_block_offset) return find_bytes(offset, kSectorSize);
+        if (has_unreadable_block(offset, offset + kSectorSize)) return std::nullopt;
+        return ByteSpan(prefix).subspan(offset - prefix_offset, kSectorSize);
+      });
+  sectors.erase(sectors.begin(), sectors.lower_bound(tail_block_offset));
   for (const auto& [offset, sector] : sectors) {
     copy_into(buffer_->get_bytes().subspan(offset % ring_->get_capacity()), sector);
   }

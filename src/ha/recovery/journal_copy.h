@@ -52,8 +52,8 @@ class JournalCopy {
   [[nodiscard]] bool has_unreadable_block(uint64_t begin_offset, uint64_t end_offset) const;
   // Returns nullopt unless a group with parity ends at end_offset, and its last sector is loaded.
   [[nodiscard]] std::optional<ParityDescriptor> find_parity_descriptor(uint64_t end_offset) const;
-  // Rebuilds the wrong sectors of a group in memory, and returns true if there were any. Requires a
-  // remote copy.
+  // Rebuilds the wrong sectors of a group in memory, and returns true if there were any from the
+  // block of the ring's tail on. Requires a remote copy.
   Task<bool> try_repair_group(ParityDescriptor descriptor);
 
  private:
@@ -62,6 +62,9 @@ class JournalCopy {
   // Returns the buffer for a prefix of the range that neither wraps nor reaches loaded bytes.
   MutableByteSpan get_destination(uint64_t begin_offset, uint64_t end_offset);
   void add_loaded_range(uint64_t begin_offset, uint64_t end_offset);
+  // Reads whole blocks before that of the ring's tail. They need a buffer of their own, because
+  // buffer_ has their memory for the next lap.
+  Task<Bytes> read_checkpointed_blocks(uint64_t begin_offset, uint64_t end_offset);
   Task<> read_blocks(uint64_t offset, MutableByteSpan destination);
   Task<> search_blocks(uint64_t offset, MutableByteSpan destination);
 
