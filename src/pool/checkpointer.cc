@@ -208,12 +208,12 @@ Task<Bytes> Checkpointer::assemble_partial_blocks(CheckpointBatch& batch) {
   co_return blocks;
 }
 
-void Checkpointer::deallocate_zero_blocks(CheckpointBatch& batch, size_t assembled_count) const {
+void Checkpointer::deallocate_zero_blocks(CheckpointBatch& batch, size_t assembled_count) {
   const IndexGeneration& index = dependencies_.state.get_generations().front().index;
   const auto get_range_key = [](const BlockRange& range) {
     return std::pair(range.volume_id, range.first_block);
   };
-  std::vector<BlockRange> added_ranges;  // Sorted, like the assembled writes.
+  deallocated_blocks_.clear();
   auto kept_end = batch.writes.end() - static_cast<ptrdiff_t>(assembled_count);
   for (const BlockWrite& write : std::span(batch.writes).last(assembled_count)) {
     if ((write.inherited_sectors | write.lost_sectors) != 0 ||
@@ -221,12 +221,13 @@ void Checkpointer::deallocate_zero_blocks(CheckpointBatch& batch, size_t assembl
         !is_all_zero({write.data, kBlockSize})) {
       *kept_end++ = write;
     } else if (!index.is_zeroed(write.get_key())) {
-      added_ranges.push_back({write.volume_id, write.block_index, 1});
+      deallocated_blocks_.push_back({write.volume_id, write.block_index, 1});
     }
   }
   batch.writes.erase(kept_end, batch.writes.end());
   std::vector<BlockRange>& ranges = batch.zeroed_ranges;
-  const auto first_added = ranges.insert(ranges.end(), added_ranges.begin(), added_ranges.end());
+  const auto first_added =
+      ranges.insert(ranges.end(), deallocated_blocks_.begin(), deallocated_blocks_.end());
   std::ranges::inplace_merge(ranges, first_added, {}, get_range_key);
 }
 

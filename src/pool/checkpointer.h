@@ -39,6 +39,10 @@ class Checkpointer {
   [[nodiscard]] Duration get_running_time() const {
     return start_time_ ? dependencies_.clock.get_time() - *start_time_ : Duration::zero();
   }
+  // The blocks that partial zeroing left all zero in the last checkpoint. Valid in on_checkpoint.
+  [[nodiscard]] const std::vector<BlockRange>& get_deallocated_blocks() const {
+    return deallocated_blocks_;
+  }
 
  private:
   [[nodiscard]] bool has_sealed_generation() const;
@@ -56,7 +60,7 @@ class Checkpointer {
   Task<Bytes> assemble_partial_blocks(CheckpointBatch& batch);
   // Turns those of the batch's last assembled_count writes that zeroing has left all zero into
   // zeroed ranges, so that they take no space.
-  void deallocate_zero_blocks(CheckpointBatch& batch, size_t assembled_count) const;
+  void deallocate_zero_blocks(CheckpointBatch& batch, size_t assembled_count);
 
   Dependencies dependencies_;
   CheckpointPriority priority_;
@@ -64,6 +68,7 @@ class Checkpointer {
   bool is_requested_ = false;
   std::optional<uint64_t> awaited_commit_offset_;
   size_t pending_read_count_ = 0;
+  std::vector<BlockRange> deallocated_blocks_;  // One block each, sorted.
   std::optional<TimePoint> start_time_;
   Duration assumed_duration_;  // Until the duration of a checkpoint is known.
   Condition condition_;

@@ -25,7 +25,7 @@ PoolServer::PoolServer(Dependencies dependencies)
                      .on_checkpoint =
                          [this] {
                            try_begin_lifetime();
-                           space_.update_promises();
+                           space_.handle_checkpoint();
                            scheduler_.handle_checkpoint();
                          }}),
       space_({.clock = dependencies.clock,

@@ -43,6 +43,26 @@ std::optional<std::vector<BlockSharing>> SharingResolver::try_resolve_range(Bloc
   return blocks;
 }
 
+std::vector<uint64_t> SharingResolver::find_partly_zeroed_blocks(BlockRange range) {
+  std::vector<Allocation> allocations(range.block_count, Allocation::kUnknown);
+  std::vector<uint64_t> block_indexes;
+  for (const JournalGeneration& generation : std::views::reverse(state_.get_generations())) {
+    for (const uint64_t block_index : generation.index.find_blocks(
+             range.volume_id, range.first_block, range.first_block + range.block_count)) {
+      if (allocations[block_index - range.first_block] == Allocation::kUnknown &&
+          generation.index.has_only_zeroes(range.volume_id, block_index)) {
+        block_indexes.push_back(block_index);
+      }
+    }
+    generation.index.resolve_allocation(range.volume_id, range.first_block, allocations);
+  }
+  std::erase_if(block_indexes, [&](uint64_t block_index) {
+    return try_resolve_range({range.volume_id, block_index, 1}) !=
+           std::vector{BlockSharing::kExclusive};
+  });
+  return block_indexes;
+}
+
 void SharingResolver::clear_cache() {
   lookups_.clear();
   ++clear_count_;

@@ -17,6 +17,9 @@ class SharingResolver {
   // Returns one element per block, or nullopt after it has asked the store. A block that the
   // journal holds is exclusive, because its record has been given space.
   std::optional<std::vector<BlockSharing>> try_resolve_range(BlockRange range);
+  // Returns the indexes of the exclusive blocks for which the latest generation has only zeroes.
+  // Its checkpoint may deallocate them. Requires that try_resolve_range() has just resolved range.
+  std::vector<uint64_t> find_partly_zeroed_blocks(BlockRange range);
   // Call after each checkpoint.
   void clear_cache();
 

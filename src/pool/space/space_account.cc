@@ -38,6 +38,12 @@ uint32_t get_allocation_bound(const RecordHeader& header) {
          (end_offset % kBlockSize != 0 ? kBlockSize : 0);
 }
 
+// Requires that allocation_bytes is the write's allocation bound.
+BlockRange get_write_blocks(const RecordHeader& header) {
+  return {header.volume_id, header.volume_offset / kBlockSize,
+          header.allocation_bytes / kBlockSize};
+}
+
 uint64_t get_allocated_size(uint64_t size_bytes) { return align_up(size_bytes, kBlockSize); }
 
 bool is_reserved(const Volume* volume) {
@@ -134,8 +140,8 @@ Result<AdmissionResult> SpaceAccount::try_allocate_blocks(RecordHeader& header) 
     const auto growth_bytes =
         blocked_offsets_.empty() ? header.allocation_bytes : try_measure_growth(header);
     if (!growth_bytes) return AdmissionResult::kFlowMustWait;
-    add_discount({.overwrite_bytes = header.allocation_bytes - *growth_bytes,
-                  .reserved_volume_bytes = *growth_bytes});
+    add_discount(header, {.overwrite_bytes = header.allocation_bytes - *growth_bytes,
+                          .reserved_volume_bytes = *growth_bytes});
     return admit_write(header, *growth_bytes);
   }
 
@@ -164,7 +170,7 @@ Result<AdmissionResult> SpaceAccount::try_allocate_blocks(RecordHeader& header) 
       return delay_or_refuse_write({header.volume_id, header.client_id},
                                    std::cmp_less_equal(growth_bytes, balance_bytes));
     }
-    add_discount({.overwrite_bytes = header.allocation_bytes - growth_bytes});
+    add_discount(header, {.overwrite_bytes = header.allocation_bytes - growth_bytes});
   }
   if (promise != nullptr) *promise -= std::min(*promise, growth_bytes);
   return admit_write(header, growth_bytes);
@@ -218,6 +224,26 @@ void SpaceAccount::record_command(const proto::Command& command) {
   }
   if (command.move().has_open_import() || command.move().has_reserve_space()) {
     import_promises_.erase(command.move().move_id());
+  }
+  update_promises();
+}
+
+// The first write to a block that the checkpoint has deallocated is no longer an overwrite.
+void SpaceAccount::handle_checkpoint() {
+  const uint64_t tail_offset = state_.get_ring().get_tail().offset;
+  std::erase_if(revocable_discounts_,
+                [tail_offset](const auto& entry) { return entry.second < tail_offset; });
+  for (const BlockRange& block : checkpointer_.get_deallocated_blocks()) {
+    const IndexGeneration::BlockKey key{block.volume_id, block.first_block};
+    const auto entry = revocable_discounts_.lower_bound({key, 0});
+    if (entry == revocable_discounts_.end() || entry->first != key) continue;
+    Discount& discount = discounts_.at(entry->second);
+    discount.overwrite_bytes -= kBlockSize;
+    // The deallocation has raised the promise of a reserved volume by the same amount.
+    if (reserved_volume_ids_.contains(block.volume_id) && !is_copied_in_journal(block.volume_id)) {
+      discount.reserved_volume_bytes += kBlockSize;
+    }
+    revocable_discounts_.erase(entry);
   }
   update_promises();
 }
@@ -283,9 +309,7 @@ uint64_t SpaceAccount::get_free_bytes() const { return std::max<int64_t>(get_bal
 
 std::optional<uint64_t> SpaceAccount::try_measure_growth(RecordHeader& header) {
   if (header.type == RecordType::kWrite) {
-    const auto blocks =
-        resolver_.try_resolve_range({header.volume_id, header.volume_offset / kBlockSize,
-                                     header.allocation_bytes / kBlockSize});
+    const auto blocks = resolver_.try_resolve_range(get_write_blocks(header));
     if (!blocks) return std::nullopt;
     return header.allocation_bytes -
            (std::ranges::count(*blocks, BlockSharing::kExclusive) * kBlockSize);
@@ -407,11 +431,18 @@ void SpaceAccount::append_release(uint64_t move_id) {
   reclaim_wait_start_.reset();
 }
 
-void SpaceAccount::add_discount(const Discount& discount) {
-  for (Discount* sum :
-       {&discounts_[state_.get_generations().back().begin_offset], &total_discount_}) {
+void SpaceAccount::add_discount(const RecordHeader& header, const Discount& discount) {
+  const uint64_t begin_offset = state_.get_generations().back().begin_offset;
+  for (Discount* sum : {&discounts_[begin_offset], &total_discount_}) {
     sum->overwrite_bytes += discount.overwrite_bytes;
     sum->reserved_volume_bytes += discount.reserved_volume_bytes;
+  }
+  if (header.type != RecordType::kWrite || discount.overwrite_bytes == 0 ||
+      !may_journal_free_space(UINT64_MAX)) {
+    return;
+  }
+  for (const uint64_t block_index : resolver_.find_partly_zeroed_blocks(get_write_blocks(header))) {
+    revocable_discounts_.insert({{header.volume_id, block_index}, begin_offset});
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "pool/checkpointer.h"
 #include "pool/requests/admission_result.h"
 #include "pool/space/shared_space_meter.h"
@@ -48,6 +50,7 @@ class SpaceAccount {
   // For a command that has succeeded.
   void record_command(const proto::Command& command);
   // Call after each checkpoint.
+  void handle_checkpoint();
   void update_promises();
 
   // The configured capacity, or less if the disks have not grown with it or the block map exceeds
@@ -85,7 +88,7 @@ class SpaceAccount {
   bool release_move_snapshots(uint64_t missing_bytes);
   bool release_snapshots_for_command(const proto::Command& command, uint64_t missing_bytes);
   void append_release(uint64_t move_id);
-  void add_discount(const Discount& discount);
+  void add_discount(const RecordHeader& header, const Discount& discount);
   // Returns the measured growth of the journal's records that promises cover after command.
   [[nodiscard]] uint64_t get_covered_growth_bytes(const proto::Command& command) const;
   void request_urgent_checkpoint();
@@ -139,6 +142,9 @@ class SpaceAccount {
   absl::flat_hash_set<uint64_t> move_ids_with_older_movers_;
   std::map<uint64_t, Discount> discounts_;  // By JournalGeneration::begin_offset.
   Discount total_discount_;
+  // The discounted blocks that the checkpoint of an earlier partial trim may deallocate, each with
+  // the JournalGeneration::begin_offset of the write.
+  std::set<std::pair<IndexGeneration::BlockKey, uint64_t>> revocable_discounts_;
   // The growth of the writes that were admitted while a request waited, by
   // JournalGeneration::begin_offset and volume.
   std::map<std::pair<uint64_t, VolumeId>, uint64_t> measured_growth_bytes_;

@@ -143,6 +143,32 @@ TEST_F(SpaceTest, UnalignedTrimsOfAFullPoolSucceedAndFreeSpace) {
   EXPECT_EQ(fill_pool(), kMiB - kBlockSize);
 }
 
+TEST_F(SpaceTest, BlocksThatAreRewrittenAfterPartialTrimsKeepTheirSpace) {
+  constexpr uint64_t kTrimmedSize = 64 * kBlockSize;
+  const auto write_first_sectors = [this] {
+    for (uint64_t offset = 0; offset < kTrimmedSize; offset += kBlockSize) {
+      ASSERT_EQ(write_range(database_id_, offset, kSectorSize), kOk);
+    }
+  };
+  write_first_sectors();
+  fill_pool();
+  run_for(std::chrono::minutes(1));
+  limit_checkpoints(kKiB);
+  for (uint64_t offset = 0; offset < kTrimmedSize; offset += kBlockSize) {
+    ASSERT_EQ(zero_range(database_id_, offset, kSectorSize), kOk);
+  }
+  // This write lacks space, so it seals the generation of the trims and awaits its checkpoint.
+  PoolClient& other_client = cluster_.add_client("other-host");
+  Task<Status> new_write =
+      write_volume(other_client, filler_id_, filler_offset_, Bytes(kBlockSize, std::byte{1}));
+  run_for(std::chrono::milliseconds(100));
+  write_first_sectors();
+  ASSERT_TRUE(new_write.is_running());
+  limit_checkpoints(0);
+  EXPECT_EQ(get_code(world_.run_task(std::move(new_write))), kNoSpace);
+  EXPECT_EQ(fill_pool(), 0);
+}
+
 TEST_F(SpaceTest, NeighbourCannotTakeReservedSpace) {
   ASSERT_EQ(set_reserved(true), kOk);
   ASSERT_EQ(write_range(database_id_, 0, kMiB), kOk);
