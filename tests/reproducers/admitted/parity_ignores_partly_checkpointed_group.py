@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """After a power loss, a sector that is damaged on both log disks is rebuilt from parity.
 
 A write fills a generation, so the checkpoint ends inside that write's log group, before its

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A full pool admits no more data than its capacity.
 
 Most of the pool is reserved, and two other volumes fill the rest. While checkpoints are slow, a

@@ -1,13 +1,0 @@
-# Recovery ignores the parity of a partly checkpointed log group
-
-A model that had not written the code found it. Every machine lost power, and one sector was damaged on both log disks: that with the padding of the group
-in which the last checkpoint ends. The pool stayed offline with `the journal has a gap`, and `--accept-data-loss` discarded a later, intact write.
-b565d36, which has no parity, does the same.
-
-**Cause.** A write that fills a generation shares its group with the boundary record, so the checkpoint ends inside that group.
-`JournalCopy::try_repair_group` in `src/ha/recovery/journal_copy.cc` refuses a group that starts before the block of the ring's tail, although the log disks
-keep those bytes until the next lap.
-
-**Fix.** None yet. The repair could read the group's start from before the tail. The lane's sum rejects bytes that a later lap has overwritten.
-
-**Test.** `tests/reproducers/admitted/parity_ignores_partly_checkpointed_group.py`, which is expected to fail.
