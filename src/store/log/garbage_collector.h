@@ -28,6 +28,11 @@ struct SegmentExceptions {
     mapped_blocks.erase(segment_id);
   }
 
+  void clear_discarded_segments() {
+    discarded_ids.clear();
+    mapped_blocks.clear();
+  }
+
   [[nodiscard]] bool needs_relocation(const SegmentLog& log, SegmentId segment_id) const {
     return !blocked_ids.contains(segment_id) &&
            (damaged_ids.contains(segment_id) || log.needs_relocation(segment_id));

@@ -71,8 +71,11 @@ LogStore::LogStore(StoreEnvironment environment, TreeShape tree_shape,
 
 StoreEnvironment& LogStore::connect_environment() {
   environment_.on_lost_rows = std::bind_front(&LogStore::handle_lost_rows, this);
-  environment_.should_cancel_waiting_reads =
-      std::bind_front(&LogStore::should_cancel_waiting_reads, this);
+  environment_.should_cancel_waiting_reads = [this] {
+    const bool should_cancel = should_cancel_waiting_reads();
+    has_cancelled_read_ |= should_cancel;
+    return should_cancel;
+  };
   return environment_;
 }
 
@@ -175,8 +178,8 @@ Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batc
       checkpoint_failures_.reset();
       max_detached_level_ = 0;
       discarded_obstacle_ = LossObstacle::kNone;
-      segment_exceptions_.discarded_ids.clear();
-      segment_exceptions_.mapped_blocks.clear();
+      segment_exceptions_.clear_discarded_segments();
+      has_cancelled_read_ &= !segment_exceptions_.blocked_ids.empty();
       co_return root;
     }
     if (root.error().code == ErrorCode::kStaleRequest) co_return root;
@@ -189,7 +192,8 @@ Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batc
     record_checkpoint_failure(root.error());
     checkpoint_failures_->loss_obstacle = find_loss_obstacle(root.error());
     if (discarded_obstacle_ == LossObstacle::kBlockedSegments &&
-        checkpoint_failures_->loss_obstacle == LossObstacle::kBlockedSegments) {
+        checkpoint_failures_->loss_obstacle == LossObstacle::kBlockedSegments &&
+        !has_disk_state_change_) {
       discard_blocked_segments(batch);
       continue;
     }
@@ -200,6 +204,9 @@ Task<Result<std::string>> LogStore::write_checkpoint(const CheckpointBatch& batc
         root.error().message);
     co_await sleep_for(environment_.runtime, kBlockedRetryDelay);
     segment_exceptions_.blocked_ids.clear();
+    has_cancelled_read_ = false;
+    if (std::exchange(has_disk_state_change_, false))
+      segment_exceptions_.clear_discarded_segments();
     // Reattaching an interior page rewrites all pages below it, so it got a second chance first.
     max_detached_level_ = UINT32_MAX;
     // The caller reads the bases of its partial writes again, in case their disks have returned.
@@ -225,6 +232,12 @@ Status LogStore::discard_unreadable_data() {
         "checkpoints of {} are not blocked by unreadable data; their last error is: {}",
         environment_.pool.get_pool().name, checkpoint_failures_->last_message);
   }
+  if (checkpoint_failures_->loss_obstacle == LossObstacle::kAbsentDisk) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "blocks of {} need an absent disk, and its checkpoints may succeed without a "
+                      "loss once that is started or replaced; see 'pairstore disk list'",
+                      environment_.pool.get_pool().name);
+  }
   environment_.logger.make_event_logger("loss").log_warning(
       "an operator has given up the unreadable data that keeps checkpoints from succeeding");
   discarded_obstacle_ = checkpoint_failures_->loss_obstacle;
@@ -232,10 +245,11 @@ Status LogStore::discard_unreadable_data() {
 }
 
 LogStore::LossObstacle LogStore::find_loss_obstacle(const Error& error) const {
-  if (error.code == ErrorCode::kLimitExceeded) return LossObstacle::kPartialBlocks;
-  return error.code == ErrorCode::kNoSpace && !list_discardable_segments().empty()
-             ? LossObstacle::kBlockedSegments
-             : LossObstacle::kNone;
+  const bool has_blocked_segments =
+      error.code == ErrorCode::kNoSpace && !list_discardable_segments().empty();
+  if (!has_blocked_segments && error.code != ErrorCode::kLimitExceeded) return LossObstacle::kNone;
+  if (has_cancelled_read_) return LossObstacle::kAbsentDisk;
+  return has_blocked_segments ? LossObstacle::kBlockedSegments : LossObstacle::kPartialBlocks;
 }
 
 std::vector<SegmentId> LogStore::list_discardable_segments() const {
@@ -505,6 +519,11 @@ Task<Result<Checkpoint>> LogStore::append_checkpoint(const CheckpointBatch& batc
     if (!status) co_return forward_error(status);
   }
 
+  // A disk that has returned can make the discard unnecessary.
+  if (has_disk_state_change_ && !segment_exceptions_.discarded_ids.empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the disks' states have changed since segments were selected for discard");
+  }
   const size_t free_count = log_.get_free_segment_count_after_commit();
   // A reclaim transaction may use the last segments, because its victims become free later. Victims
   // with unreadable blocks do not, and would leave no space to collect them once that is possible.
@@ -606,6 +625,7 @@ Task<> LogStore::release_caches() {
 
 void LogStore::handle_disk_state_change() {
   if (disk_change_time_) disk_change_time_ = environment_.runtime.get_time();
+  has_disk_state_change_ = true;
   array_->handle_disk_state_change();
 }
 

@@ -63,7 +63,7 @@ class LogStore final : public Store {
 
  private:
   // The unreadable data that can keep a checkpoint from succeeding.
-  enum class LossObstacle : uint8_t { kNone, kBlockedSegments, kPartialBlocks };
+  enum class LossObstacle : uint8_t { kNone, kBlockedSegments, kPartialBlocks, kAbsentDisk };
 
   // Of the attempts to write one checkpoint.
   struct CheckpointFailures {
@@ -146,6 +146,9 @@ class LogStore final : public Store {
   bool should_merge_data_ = false;
   // Set from discard_unreadable_data() until a checkpoint succeeds.
   LossObstacle discarded_obstacle_ = LossObstacle::kNone;
+  // Since segment_exceptions_.blocked_ids was emptied for a repeated attempt of a checkpoint:
+  bool has_cancelled_read_ = false;     // A read has needed an absent disk.
+  bool has_disk_state_change_ = false;  // If so, the attempt must not discard segments.
   std::unique_ptr<Timer> retry_timer_;  // Pending while a segment is blocked.
   LossMonitor monitor_;
   BlockReader reader_;

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 # Extended: it takes over a minute.
 """`loss discard` gives up only the unreadable blocks that keep a checkpoint from succeeding.
 

@@ -48,6 +48,33 @@ TEST_P(DiscardTest, IsRefusedWhileCheckpointsFailForAnotherReason) {
   expect_no_loss();
 }
 
+TEST_P(DiscardTest, IsRefusedWhileBlocksNeedAnAbsentShelf) {
+  constexpr int kOutageSeconds = 10;
+  constexpr uint64_t kStride = 16;
+  int blocked_seconds = 0;
+  std::optional<Status> status;
+  on_blocked_checkpoint_ = [&] {
+    if (blocked_seconds == 0) disks_.set_shelf_available(0, false);
+    if (blocked_seconds++ != kOutageSeconds) return;
+    status = store_->discard_unreadable_data();
+    restore_rows();
+    disks_.set_shelf_available(0, true);
+  };
+  for (uint64_t round = 0; round + 1 < kStride && !status; ++round) {
+    for (const uint64_t row_index : list_written_rows()) damage_row(row_index);
+    Batch batch;
+    for (uint64_t index = 0; index < kRange.block_count; ++index) {
+      if (index % kStride > round) batch.writes.push_back({1, index});
+      if (batch.writes.size() == kBatchBlocks) commit_batch(std::exchange(batch, {}));
+    }
+  }
+  ASSERT_TRUE(status);
+  ASSERT_FALSE(*status);
+  EXPECT_THAT(status->error().message, testing::HasSubstr("need an absent disk"));
+  run_background_work();
+  EXPECT_EQ(count_unreadable_blocks(kRange), 0);
+}
+
 TEST_P(DiscardTest, KeepsUnreadableSegmentsIfOnlyPartialBlocksAreTheObstacle) {
   constexpr uint64_t kUnwrittenBlock = 1500;
   damage_data_block(1, kUnwrittenBlock);
