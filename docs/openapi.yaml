@@ -820,6 +820,7 @@ components:
           description: >-
             Adds the volumes that were snapshotted together with these. `possible` also adds those
             that have a snapshot with the same name and time whose group was not recorded.
+        from: {type: string, description: A pair. The request fails if the volumes are in another.}
         to: {type: string, description: 'A pair, controller or pool; by default any other pair'}
         max_bytes_per_second: {type: integer, format: int64, minimum: 0}
     Move:
@@ -853,6 +854,7 @@ components:
       additionalProperties: false
       required: [volume_groups]
       properties:
+        pair: {type: string, description: The value for `from` in each move of the plan}
         volume_groups:
           type: array
           description: The volumes of one group were, or may have been, snapshotted together.

@@ -126,12 +126,14 @@ Status cancel_volume_move(const ApiCaller& api, const MoveArguments& arguments) 
                     "no pool reports a move of '{}'; see `pairstore move list`", arguments.name);
 }
 
-Status move_group(const ApiCaller& api, const MoveArguments& arguments, const Json& volume_names,
-                  const char* scope_name) {
+Status move_group(const ApiCaller& api, const MoveArguments& arguments, const Json& plan,
+                  const Json& volume_names, const char* scope_name) {
   Json body{{"volumes", volume_names}};
   if (volume_names.size() > kMaxSentNameCount) {
     body = {{"volumes", Json::array({volume_names.front()})}, {"with_group", scope_name}};
   }
+  // A manager whose plan lacks "pair" rejects "from".
+  if (plan.contains("pair")) body["from"] = plan.at("pair");
   return print_response(request_move(api, arguments, body), /*is_json=*/false, print_move);
 }
 
@@ -151,7 +153,7 @@ std::vector<Json> list_subgroups(const Json& plan, const Json& volume_names) {
 // possibly a group move separately if they cannot move together.
 Status drain_group(const ApiCaller& api, const MoveArguments& arguments, const Json& plan,
                    const Json& volume_names, std::vector<Error>& errors) {
-  Status status = move_group(api, arguments, volume_names, "possible");
+  Status status = move_group(api, arguments, plan, volume_names, "possible");
   if (status || status.error().is_retryable()) return status;
   const std::vector<Json> subgroups = list_subgroups(plan, volume_names);
   if (subgroups.empty() || status.error().message.ends_with(kOperatorCancelReason)) {
@@ -161,7 +163,7 @@ Status drain_group(const ApiCaller& api, const MoveArguments& arguments, const J
   print_notice(
       fmt::format("moving {} separately: {}", format_names(volume_names), status.error().message));
   for (const Json& subgroup : subgroups) {
-    status = move_group(api, arguments, subgroup, "recorded");
+    status = move_group(api, arguments, plan, subgroup, "recorded");
     if (!status && status.error().is_retryable()) return status;
     if (!status) errors.push_back(status.error());
   }

@@ -206,6 +206,7 @@ Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
       .volume_names = body.read_strings("volumes"),
       .max_bytes_per_second = body.read_count("max_bytes_per_second").value_or(0)};
   const std::string target_name = body.read_string("to");
+  const std::string source_pair_name = body.read_string("from");
   const std::string scope_name = body.read_string("with_group");
   if (const Status status = body.check_keys({"volumes"}); !status) return forward_error(status);
   const Result<std::string> earlier_id = read_request_effect(*manager.store, request.id);
@@ -218,6 +219,12 @@ Result<ApiResponse> create_move(Manager& manager, const ApiRequest& request) {
   }
   const auto source = locate_common_pool(manager, parameters.volume_names, request.timeout);
   if (!source) return forward_error(source);
+  if (!source_pair_name.empty() && source->get_pair().name != source_pair_name) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the name '{}' refers to a volume of pool {}, which is not in {}; it has "
+                      "moved, or two pools have the name; see `pairstore volume list`",
+                      parameters.volume_names.front(), source->get_pool().name, source_pair_name);
+  }
   parameters.source = *source;
   const Status extension = extend_to_groups(manager, scope_name, request.timeout, parameters);
   if (!extension) return forward_error(extension);
@@ -307,7 +314,8 @@ Result<ApiResponse> drain_pair(Manager& manager, const ApiRequest& request) {
     absl::c_move(group_volumes(*contents, GroupScope::kRecorded),
                  std::back_inserter(recorded_groups));
   }
-  return make_json_response({{"volume_groups", groups}, {"recorded_groups", recorded_groups}});
+  return make_json_response(
+      {{"pair", name}, {"volume_groups", groups}, {"recorded_groups", recorded_groups}});
 }
 
 }  // namespace

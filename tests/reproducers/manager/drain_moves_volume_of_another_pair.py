@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`pair drain` moves the pair's own volumes, and fails if it cannot.
 
 pair0 is given up with `pair remove`, and its volume is created again in pair1 for a restore from a
