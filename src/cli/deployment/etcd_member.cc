@@ -4,9 +4,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <filesystem>
+#include <cstdio>
+#include <optional>
 #include <thread>
 
+#include "cli/deployment/etcd_directory.h"
 #include "config/tls_config.h"
 #include "protocol/api/etcd_members.h"
 #include "runtime/linux/socket.h"
@@ -137,8 +139,6 @@ Result<bool> replace_emptied_member(const ClusterConfig& config, const EtcdMembe
 // A member without data would form a second cluster beside a running one that does not expect it.
 // Returns true if member must join a running cluster.
 Result<bool> check_running_members(const ClusterConfig& config, const EtcdMemberConfig& member) {
-  std::error_code error;
-  if (std::filesystem::exists(member.directory + "/member/wal", error)) return false;
   const EtcdMemberConfig* running_peer = nullptr;
   const TlsOptions identity = get_tls_options(config, member.name);
   for (const EtcdMemberConfig& peer : config.etcd_members) {
@@ -158,6 +158,50 @@ Result<bool> check_running_members(const ClusterConfig& config, const EtcdMember
   return running_peer == nullptr ? false : replace_emptied_member(config, member, *running_peer);
 }
 
+// Returns true if a member of stored.cluster_id answers, and none that does lists stored.member_id.
+bool is_etcd_member_removed(const ClusterConfig& config, const EtcdMemberConfig& member,
+                            const EtcdIdentity& stored) {
+  const TlsOptions identity = get_tls_options(config, member.name);
+  const auto has_stored_id = [&stored](const Json& entry) {
+    return entry.value("ID", Json()) == std::to_string(stored.member_id);
+  };
+  bool is_removed = false;
+  for (const EtcdMemberConfig& peer : config.etcd_members) {
+    if (peer.name == member.name) continue;
+    const auto client = HttpClient::connect(add_tls_options(config, peer.name, peer.address),
+                                            kEtcdProbeTimeout, &identity);
+    const Result<Json> listing =
+        client ? send_etcd_member_request(**client, "list") : forward_error(client);
+    if (!listing) continue;
+    if (absl::c_any_of(listing->at("members"), has_stored_id)) return false;
+    is_removed |= listing->value("header", Json::object()).value("cluster_id", Json()) ==
+                  std::to_string(stored.cluster_id);
+  }
+  return is_removed;
+}
+
+// A start with an empty directory, such as a mount point without its file system, removes the ID
+// that the original directory has. etcd cannot run on that data, so member is replaced again.
+// Returns true if member must join a running cluster.
+Result<bool> replace_removed_member(const ClusterConfig& config, const EtcdMemberConfig& member) {
+  const std::optional<EtcdIdentity> stored = read_etcd_identity(member.directory);
+  if (!stored || !is_etcd_member_removed(config, member, *stored)) return false;
+  const Result<bool> is_joining = check_running_members(config, member);
+  // A listing can be outdated, and the cluster may need this member for its quorum.
+  if (!is_joining) {
+    fmt::print(stderr, "the etcd cluster does not list the member ID {:x} of {}: {}\n",
+               stored->member_id, member.directory, is_joining.error().message);
+    return false;
+  }
+  if (!*is_joining || !is_etcd_member_removed(config, member, *stored)) return false;
+  const Status status = archive_etcd_data(member.directory, stored->member_id);
+  if (!status) return forward_error(status);
+  fmt::print(stderr,
+             "the etcd cluster has removed the member ID {:x} of {}; joining as a new member\n",
+             stored->member_id, member.directory);
+  return true;
+}
+
 }  // namespace
 
 Status run_etcd_member(const ClusterConfig& config, const std::string& node_name) {
@@ -167,7 +211,9 @@ Status run_etcd_member(const ClusterConfig& config, const std::string& node_name
                       "the cluster file has no etcd member '{}'; see `pairstore config nodes`",
                       node_name);
   }
-  const Result<bool> is_joining = check_running_members(config, *member);
+  const Result<bool> is_joining = has_etcd_log(member->directory)
+                                      ? replace_removed_member(config, *member)
+                                      : check_running_members(config, *member);
   if (!is_joining) return forward_error(is_joining);
   // etcd listens only on IP addresses.
   const Result<Address> listen_address = resolve_host_name(member->address);

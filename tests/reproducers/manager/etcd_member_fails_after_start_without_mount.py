@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A node that has started without its file system works again once that is mounted.
 
 One of three etcd members starts while its directory is not mounted. `pairstore etcd` takes the
@@ -51,7 +50,11 @@ def run_case():
         while len(exit_statuses) < 3 and (status := start_and_wait(cluster, members)) is not None:
             exit_statuses.append(status)
         if len(exit_statuses) < 3:
-            return False, f"{MEMBER} joins with its original directory"
+            members.kill_member(MEMBER)
+            assert start_and_wait(cluster, members) is None, f"{MEMBER} exits after a restart"
+            archive_count = len(list((cluster.directory / MEMBER).glob("member.removed-*")))
+            return archive_count != (0 if IS_CONTROL else 1), (
+                f"{MEMBER} joins with its original directory, which has {archive_count} archives")
         members.kill_member("etcd1")
         result = cluster.run("volume", "create", "second", "--size", "1M", "--timeout", "1s",
                              expected_status=None)
