@@ -12,9 +12,10 @@ namespace pairstore {
 namespace {
 
 // After a failed lookup, only the pools are asked for this long, so that a host with many volumes
-// waits once for a frozen manager.
+// waits once for a frozen manager. A volume that no listed pool has ends the delay.
 constexpr Duration kLookupRetryDelay = std::chrono::seconds(10);
 constexpr Duration kCutoverPollInterval = std::chrono::milliseconds(50);
+constexpr Duration kLookupPollInterval = std::chrono::milliseconds(250);
 constexpr Duration kClaimRetryInterval = std::chrono::milliseconds(250);
 
 // How long a search that has found a volume waits for other pools to report the same name.
@@ -84,16 +85,19 @@ Task<Result<VolumeDescription>> ClusterClient::find_volume(std::string name) {
   }
   const TimePoint start_time = runtime_.get_time();
   Result<VolumeDescription> volume = co_await search_cluster(name);
-  while (has_moved(volume) &&
+  while ((has_moved(volume) || (!volume && volume.error().code == ErrorCode::kUnavailable)) &&
          runtime_.get_time() - start_time < options_.control_timeout.value_or(Duration::max())) {
-    co_await sleep_for(runtime_, kCutoverPollInterval);
+    co_await sleep_for(runtime_, has_moved(volume) ? kCutoverPollInterval : kLookupPollInterval);
     volume = co_await search_cluster(name);
   }
   co_return volume;
 }
 
 Task<Result<VolumeDescription>> ClusterClient::search_cluster(std::string name) {
-  if (options_.locate_volume != nullptr && runtime_.get_time() >= next_lookup_time_) {
+  Status lookup_status;
+  if (runtime_.get_time() < next_lookup_time_) {
+    lookup_status = last_lookup_failure_;
+  } else if (options_.locate_volume != nullptr) {
     const Result<PoolLocator> pool = co_await options_.locate_volume(runtime_, cluster_, name);
     if (pool) {
       const std::vector pools{*pool};
@@ -103,9 +107,20 @@ Task<Result<VolumeDescription>> ClusterClient::search_cluster(std::string name) 
       co_return forward_error(pool);
     } else {
       next_lookup_time_ = runtime_.get_time() + kLookupRetryDelay;
+      lookup_status = last_lookup_failure_ = forward_error(pool);
     }
   }
-  co_return co_await search_pools(list_pools(cluster_), name);
+  const Result<VolumeDescription> volume = co_await search_pools(list_pools(cluster_), name);
+  if (volume || volume.error().code != ErrorCode::kNotFound || cluster_.managers.empty() ||
+      lookup_status || !lookup_status.error().is_retryable()) {
+    co_return volume;
+  }
+  // The volume may be in a pair that was added after cluster_ was loaded.
+  next_lookup_time_ = TimePoint::min();
+  co_return make_error(ErrorCode::kUnavailable,
+                       "volume '{}' is absent from the pools of {} or is not mapped to this host "
+                       "there, and the lookup in other pools has failed: {}",
+                       name, cluster_.path, lookup_status.error().message);
 }
 
 Task<Result<VolumeDescription>> ClusterClient::attach_volume(std::string name, AttachMode mode) {

@@ -44,7 +44,8 @@ class ClusterClient {
 
   // Finds a volume or snapshot. If locate_volume is absent, fails or is out of date, asks every
   // pool. It then fails if two pools have different volumes of that name, but waits only briefly
-  // for the other pools once one has reported it.
+  // for the other pools once one has reported it. If no pool has the volume and the lookup's error
+  // is retryable, repeats both for control_timeout, and then fails with kUnavailable.
   Task<Result<VolumeDescription>> find_volume(std::string name);
   // Finds the volume and, unless it is read-only, takes its writer claim until close_sessions().
   Task<Result<VolumeDescription>> attach_volume(std::string name, AttachMode mode);
@@ -69,6 +70,7 @@ class ClusterClient {
   const ClusterConfig& cluster_;
   ClusterClientOptions options_;
   TimePoint next_lookup_time_ = TimePoint::min();
+  Status last_lookup_failure_;  // Applies to every name until next_lookup_time_.
   // The pools that did not answer the last search, for which the next one does not wait.
   std::set<std::string> silent_pool_names_;
   std::shared_ptr<PoolClientSet> pools_ =

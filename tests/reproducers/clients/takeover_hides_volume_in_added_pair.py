@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """`attach` and `open_volume` wait for a takeover, also in a pair that the host file lacks.
 
 A host's volume moves to a pair that was added after `host create`, where the host finds it through

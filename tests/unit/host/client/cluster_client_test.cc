@@ -58,6 +58,13 @@ Task<Result<PoolLocator>> time_out_lookup(Clock& clock, const ClusterConfig&, st
   co_return make_error(kUnavailable, "no manager answered");
 }
 
+TimePoint lookup_recovery_time;
+
+// Fails with kTimeout until lookup_recovery_time, and then reports that no volume exists.
+Task<Result<PoolLocator>> fail_early_lookups(Clock& clock, const ClusterConfig&, std::string) {
+  co_return make_error(clock.get_time() < lookup_recovery_time ? kTimeout : kNotFound, "lookup");
+}
+
 class ClusterClientTest : public SimulatedLoopTest {
  protected:
   ClusterConfig cluster_ = make_pair_config();
@@ -90,6 +97,22 @@ TEST_F(ClusterClientTest, WaitsOnceForAnUnresponsiveManager) {
   const TimePoint start_time = runtime_.get_time();
   for (int count = 0; count < 3; ++count) EXPECT_TRUE(run_task(client.find_volume("volume")));
   EXPECT_LT(runtime_.get_time() - start_time, 2s);
+}
+
+TEST_F(ClusterClientTest, ReportsAMissingVolumeOnlyAfterAConclusiveLookup) {
+  lookup_recovery_time = runtime_.get_time() + 20s;
+  ClusterClient unmanaged_client(runtime_, cluster_, {.locate_volume = fail_early_lookups});
+  cluster_.managers.clear();
+  EXPECT_EQ(run_task(unmanaged_client.find_volume("missing")).error().code, kNotFound);
+
+  cluster_.managers.emplace_back();
+  ClusterClient client(runtime_, cluster_, {.locate_volume = fail_early_lookups});
+  pool_a_.volume_sizes["listed"] = kMiB;
+  EXPECT_TRUE(run_task(client.find_volume("listed")));
+  EXPECT_EQ(run_task(client.find_volume("missing")).error().code, kUnavailable);
+  EXPECT_EQ(run_task(client.find_volume("missing")).error().code, kNotFound);
+  EXPECT_GE(runtime_.get_time(), lookup_recovery_time);
+  EXPECT_LT(runtime_.get_time(), lookup_recovery_time + 1s);
 }
 
 TEST_F(ClusterClientTest, OfflinePoolDelaysOnlyOperationsThatNeedIt) {
