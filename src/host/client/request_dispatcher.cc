@@ -132,7 +132,11 @@ Task<> RequestDispatcher::wait_for_completions() {
 // A session survives a rotation with an overlap. Any other change of the credential ends it, and
 // the pool then no longer has the fences of this process under the new credential.
 Status RequestDispatcher::check_credential() const {
-  if (!session_credential_id_ || session_credential_id_ == channel_.get_credential_id()) return {};
+  const CredentialId current_id = channel_.get_credential_id();
+  if (!session_credential_id_ || session_credential_id_ == current_id) return {};
+  if (group_ && group_->credential_history.are_linked(*session_credential_id_, current_id)) {
+    return {};
+  }
   return make_error(ErrorCode::kFenced,
                     "the session in pool {} has ended and credential {} has been replaced, so it "
                     "may have been revoked; restart this process",
@@ -223,8 +227,13 @@ void RequestDispatcher::handle_success(Request& request, ByteSpan payload) {
   stall_detector_.record_activity();
   const bool is_first_grant =
       !session_credential_id_ && operation.opcode == HostOpcode::kOpenSession;
-  if (operation.needs_session || is_first_grant)
-    session_credential_id_ = channel_.get_credential_id();
+  const CredentialId credential_id = channel_.get_credential_id();
+  if ((operation.needs_session || is_first_grant) && session_credential_id_ != credential_id) {
+    if (group_ && session_credential_id_) {
+      group_->credential_history.record_overlap(*session_credential_id_, credential_id);
+    }
+    session_credential_id_ = credential_id;
+  }
   binder_.handle_success(request);
   window_.finish_request(request, {});
 }

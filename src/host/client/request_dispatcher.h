@@ -2,6 +2,7 @@
 
 #include "base/logger.h"
 #include "host/client/connection_binder.h"
+#include "host/client/credential_history.h"
 #include "host/client/owner_channel.h"
 #include "host/client/pool_client.h"
 #include "host/client/request_window.h"
@@ -15,6 +16,7 @@ class RequestDispatcher;
 struct DispatcherGroup {
   std::vector<RequestDispatcher*> members;
   Status fence_status;  // The first kFenced of any member.
+  CredentialHistory credential_history;
 };
 
 // Sends the requests of a RequestWindow over an OwnerChannel until each is answered, resending and
@@ -60,7 +62,8 @@ class RequestDispatcher {
   [[nodiscard]] const Status& get_status() const { return status_; }
   [[nodiscard]] const std::string& get_pool_uuid() const { return pool_uuid_; }
   [[nodiscard]] bool is_session_ready() const { return is_session_ready_; }
-  // Fails with kFenced if the credential has changed since a session last worked.
+  // Fails with kFenced if the credential has changed since a session last worked, unless sessions
+  // of the group have survived that change.
   [[nodiscard]] Status check_credential() const;
   [[nodiscard]] Error make_timeout_error(Duration timeout) const;
   [[nodiscard]] PoolClientStatistics get_statistics() const;

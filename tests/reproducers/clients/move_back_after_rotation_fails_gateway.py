@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A gateway follows its volume back to a pool that it last used before a credential rotation.
 
 The volume moves, and the host's credential is rotated with an overlap. Later the gateway is paused
