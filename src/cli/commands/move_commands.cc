@@ -6,8 +6,8 @@
 
 #include "cli/commands/api_command.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/idle_hosts.h"
 #include "cli/output.h"
-#include "host/client/volume_client.h"
 #include "protocol/move_rules.h"
 
 namespace pairstore {
@@ -180,10 +180,7 @@ Status drain_pair(const ApiCaller& api, const MoveArguments& arguments) {
       return status;
     }
   }
-  if (errors.empty() && !plan->at("volume_groups").empty()) {
-    print_notice("waiting for idle hosts to follow");
-    std::this_thread::sleep_for(kLocationCheckInterval + std::chrono::seconds(1));
-  }
+  if (errors.empty() && !plan->at("volume_groups").empty()) wait_for_idle_hosts();
   return combine_errors(errors);
 }
 

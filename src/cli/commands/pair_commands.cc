@@ -1,6 +1,8 @@
 #include "cli/commands/api_command.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/idle_hosts.h"
 #include "cli/output.h"
+#include "config/topology.h"
 #include "manager/admin/rolling_restart.h"
 
 namespace pairstore {
@@ -31,6 +33,14 @@ Status change_pair(const SharedPairArguments& arguments, const char* method, con
   return check_response(api.send_request(method, make_resource_path("pairs", arguments->name)));
 }
 
+// The pair's nodes may be stopped next, and only they redirect a host whose volume has just moved.
+// A pair that the cluster file lacks is lost.
+Status remove_pair(const SharedPairArguments& arguments, const ApiCaller& api) {
+  Status status = change_pair(arguments, "DELETE", api);
+  if (status && find_pair_pools(api.config, arguments->name)) wait_for_idle_hosts();
+  return status;
+}
+
 Task<Status> run_rolling_restart(SharedPairArguments arguments, Runtime& runtime,
                                  const ClusterConfig& config) {
   const auto first_pools =
@@ -56,7 +66,7 @@ void add_pair_commands(Command& root) {
            add_api_command(pair, "add", "Start placing volumes on a running pair",
                            std::bind_front(change_pair, arguments, "PUT")),
            add_api_command(pair, "remove", "Stop using a drained pair",
-                           std::bind_front(change_pair, arguments, "DELETE")),
+                           std::bind_front(remove_pair, arguments)),
        }) {
     command.add_option("PAIR", arguments->name, "Name in the cluster file").set_required();
   }

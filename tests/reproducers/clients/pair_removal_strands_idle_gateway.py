@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A pair can be stopped once `pair drain` and `pair remove` have returned.
 
 An idle gateway learns of a move only from the source, which it asks every 5 s. `pair drain` waits
