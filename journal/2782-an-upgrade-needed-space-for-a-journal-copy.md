@@ -7,7 +7,7 @@ for a second journal. It refused each resync, and left an incomplete `journal.un
 own from another installation's, and copied it before a resync overwrote it.
 
 **Fix.** The records identify the journal. The mailbox names the position at which the disk log took over from the mirror, and its CRC
-depends on the random incarnation in the pool's first record. A ring with a record that ends there, at the checkpoint or at the committed position
+depends on the random incarnation in the record of the pool's first session. A ring with a record that ends there, at the checkpoint or at the committed position
 is not copied. Nor is a ring of zeroes.
 
 **Test.** `tests/reproducers/store/upgrade_needs_space_for_journal_copy.py`. `test_unidentified_journal.py` shows that a foreign journal is still copied.

@@ -46,12 +46,30 @@ bool has_record_ending_at(const JournalRing& ring, const JournalPosition& positi
   return false;
 }
 
+// True if ring holds only boundaries and padding before position, as a new pool's journal does.
+// Those records are equal in every installation.
+bool has_only_initial_records(const JournalRing& ring, const JournalPosition& position) {
+  if (position.offset > ring.get_capacity()) return false;
+  for (uint64_t offset = 0; offset < position.offset;) {
+    ByteSpan bytes = ring.get_contiguous_bytes(offset, position.offset);
+    const std::optional<RecordHeader> header = consume_struct<RecordHeader>(bytes);
+    if (!header ||
+        (header->type != RecordType::kBoundary && header->type != RecordType::kPadding)) {
+      return false;
+    }
+    offset = get_record_end(*header, offset).offset;
+  }
+  return true;
+}
+
 }  // namespace
 
 Task<bool> may_hold_foreign_records(Clock& clock, const JournalRing& ring,
                                     std::vector<JournalPosition> pool_positions) {
   for (const JournalPosition& position : pool_positions) {
-    if (has_record_ending_at(ring, position)) co_return false;
+    if (has_record_ending_at(ring, position) && !has_only_initial_records(ring, position)) {
+      co_return false;
+    }
   }
   for (uint64_t offset = 0; offset < ring.get_capacity(); offset += kBackupBytesPerYield) {
     const ByteSpan part = ring.get_contiguous_bytes(offset, offset + kBackupBytesPerYield);

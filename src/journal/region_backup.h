@@ -7,8 +7,9 @@
 
 namespace pairstore {
 
-// False if the bytes of ring are all zero, or include a record that ends at one of pool_positions.
-// A pool's first record holds a random incarnation, so no other installation has such a position.
+// False if the bytes of ring are all zero, or include a record that ends at one of pool_positions
+// and follows a request. The first session's record holds a random incarnation, so no other
+// installation has such a position.
 Task<bool> may_hold_foreign_records(Clock& clock, const JournalRing& ring,
                                     std::vector<JournalPosition> pool_positions);
 
