@@ -143,6 +143,29 @@ bool ClientRegistry::has_writing_connection(const std::string& volume_name) cons
   });
 }
 
+void ClientRegistry::add_expected_resends(uint64_t connection_id, const ClientRecord& record) {
+  // After more writes than a record lists, a resend cannot be told from a new write.
+  if (!record.unconfirmed_digests.empty() &&
+      !record.unconfirmed_digests.contains(nbd::kAnyWriteDigest)) {
+    expected_resends_.emplace(connection_id, ExpectedResends{.record = record});
+  }
+}
+
+void ClientRegistry::add_other_export_resends(ClientRecord client) {
+  client.is_default_export = !client.is_default_export;
+  for (ClientRecord record : list_earlier_records(client)) {
+    if (record.volume_name != client.volume_name || record.usage > client.usage ||
+        record.unconfirmed_digests.empty() || record.is_drained || record.has_closed_drained ||
+        record.has_other_export_resends) {
+      continue;
+    }
+    add_expected_resends(last_connection_id_, record);
+    const size_t connection_count = earlier_counts_.extract(record).mapped();
+    record.has_other_export_resends = true;
+    earlier_counts_[record] += connection_count;
+  }
+}
+
 Result<uint64_t> ClientRegistry::add_connection(const std::vector<ClientRecord>& clients) {
   auto previous_counts = earlier_counts_;
   ++last_connection_id_;
@@ -153,13 +176,8 @@ Result<uint64_t> ClientRegistry::add_connection(const std::vector<ClientRecord>&
                   [&client](const ClientRecord& record) { return record.usage > client.usage; });
     const auto replaced = std::ranges::max_element(earlier, {}, &ClientRecord::usage);
     is_file_current = is_file_current && replaced != earlier.end() && *replaced == client;
-    for (const ClientRecord& record : earlier) {
-      // After more writes than a record lists, a resend cannot be told from a new write.
-      if (!record.unconfirmed_digests.empty() &&
-          !record.unconfirmed_digests.contains(nbd::kAnyWriteDigest)) {
-        expected_resends_.emplace(last_connection_id_, ExpectedResends{.record = record});
-      }
-    }
+    for (const ClientRecord& record : earlier) add_expected_resends(last_connection_id_, record);
+    add_other_export_resends(client);
     mark_expected_resends(client.volume_name, client.writers);
     if (replaced != earlier.end() && --earlier_counts_[*replaced] == 0) {
       earlier_counts_.erase(*replaced);
@@ -183,7 +201,17 @@ Status ClientRegistry::remove_connection(uint64_t connection_id, bool may_reconn
   }
   // The file stays as it is, because it does not distinguish open and interrupted connections.
   remove_exited_processes();
-  while (const auto node = connections_.extract(connection_id)) ++earlier_counts_[node.mapped()];
+  while (const auto node = connections_.extract(connection_id)) {
+    const ClientRecord& record = node.mapped();
+    ++earlier_counts_[record];
+    const auto is_other_connection = [&](const auto& entry) {
+      return entry.first != connection_id && entry.second.usage == ClientUsage::kWriting &&
+             may_resend_on(entry.first, record);
+    };
+    if (!record.has_closed_drained && std::ranges::any_of(connections_, is_other_connection)) {
+      add_expected_resends(connection_id, record);
+    }
+  }
   return {};
 }
 
@@ -334,12 +362,13 @@ void ClientRegistry::mark_expected_resends(const std::string& volume_name,
     ClientRecord& record = resends.record;
     if (record.volume_name != volume_name) continue;
     record.may_be_overwritten |= may_other_local_writer_have_written(record.writers, writers);
+    if (record.is_drained || record.has_closed_drained) continue;
+    record.may_be_overwritten |= may_other_writer_have_written(record.writers, writers) &&
+                                 may_other_write_id_have_changed(record.writers, writers);
   }
 }
 
-void ClientRegistry::update_expected_resends(const std::string& volume_name,
-                                             const WriterState& writers, TimePoint now) {
-  mark_expected_resends(volume_name, writers);
+void ClientRegistry::expire_expected_resends(TimePoint now) {
   for (auto& [connection_id, resends] : expected_resends_) {
     if (resends.has_written) {
       resends.expiry_time = std::min(resends.expiry_time, now + nbd::kResendPeriod);

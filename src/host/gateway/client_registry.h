@@ -46,6 +46,9 @@ struct ClientRecord {
   std::set<uint64_t> unconfirmed_digests;
   // Another process may have written through this socket after such a write.
   bool may_be_overwritten = false;
+  // A connection under the volume's other export name has added the expected resends. It does not
+  // replace this record, so later ones would restart their timer. Not stored in the file.
+  bool has_other_export_resends = false;
 
   auto operator<=>(const ClientRecord&) const = default;
 };
@@ -82,15 +85,16 @@ class ClientRegistry {
   // Returns read_pidfs_inode().
   uint64_t add_external_process(FileDescriptor pidfd);
   // True if the process of the connection may still resend a write of an interrupted one. Only
-  // add_connection() can make it true.
+  // add_connection() and remove_connection() can make it true.
   [[nodiscard]] bool has_expected_resends(uint64_t connection_id) const;
   // Fails if digest is that of an expected resend which could undo another process's write.
   Status admit_resend(uint64_t connection_id, uint64_t digest);
   // See NegotiatedExport::record_write_activity.
   Status record_write_activity(uint64_t connection_id, std::optional<uint64_t> digest);
-  // Marks the expected resends that could undo a write of writers, and removes the expired ones.
-  void update_expected_resends(const std::string& volume_name, const WriterState& writers,
-                               TimePoint now);
+  // Marks the expected resends that could undo a write of writers.
+  void mark_expected_resends(const std::string& volume_name, const WriterState& writers);
+  // Starts the timer of the expected resends whose process has written, and removes expired ones.
+  void expire_expected_resends(TimePoint now);
   // Must precede the confirmation of the write replies that update_writer_state() reports.
   void begin_confirmation(const std::string& volume_name);
   // Gives the selected open connections this state, unless theirs is newer.
@@ -109,7 +113,9 @@ class ClientRegistry {
 
   // True if the connection has the process and the volume of record.
   [[nodiscard]] bool may_resend_on(uint64_t connection_id, const ClientRecord& record) const;
-  void mark_expected_resends(const std::string& volume_name, const WriterState& writers);
+  void add_expected_resends(uint64_t connection_id, const ClientRecord& record);
+  // For the interrupted connections of client's process under the volume's other export name.
+  void add_other_export_resends(ClientRecord client);
   // Returns the processes of a connection: its peer, and the parent of a proxy's child.
   [[nodiscard]] std::set<pid_t> list_process_ids(uint64_t connection_id) const;
   [[nodiscard]] bool is_other_process_writing(const ClientRecord& client) const;

@@ -110,7 +110,7 @@ class ReconnectGuard final : public nbd::ConnectionServer {
       return forward_error(connection_id);
     }
     negotiated.connection_id = *connection_id;
-    last_connection_id_ = *connection_id;
+    ++connection_change_count_;
     negotiated.admit_write = make_resend_check(*connection_id);
     negotiated.record_write_activity = [this, id = *connection_id](std::optional<uint64_t> digest) {
       const std::scoped_lock activity_lock(registry_mutex_);
@@ -141,6 +141,7 @@ class ReconnectGuard final : public nbd::ConnectionServer {
       log_failure(was_idle ? registry_.close_idle_connection(negotiated.connection_id)
                            : registry_.remove_connection(negotiated.connection_id,
                                                          /*may_reconnect=*/!status));
+      ++connection_change_count_;
     }
     co_return status;
   }
@@ -156,16 +157,16 @@ class ReconnectGuard final : public nbd::ConnectionServer {
 
  private:
   // Without expected resends, the result needs neither a digest nor the mutex until the next
-  // handshake.
+  // handshake or disconnection.
   nbd::WriteCheck make_resend_check(uint64_t connection_id) {
-    return [this, connection_id, checked_connection_id = uint64_t{0}](
+    return [this, connection_id, checked_change_count = uint64_t{0}](
                absl::FunctionRef<uint64_t()> compute_digest) mutable -> Status {
-      if (checked_connection_id == last_connection_id_) return {};
+      if (checked_change_count == connection_change_count_) return {};
       const uint64_t digest = compute_digest();
       const std::scoped_lock lock(registry_mutex_);
       Status status = registry_.admit_resend(connection_id, digest);
       if (!registry_.has_expected_resends(connection_id))
-        checked_connection_id = last_connection_id_;
+        checked_change_count = connection_change_count_;
       return status;
     };
   }
@@ -176,9 +177,11 @@ class ReconnectGuard final : public nbd::ConnectionServer {
     const NbdExport& volume = volumes_[export_index];
     while (true) {
       co_await sleep_for(clock_, kWriterQueryInterval);
-      if (const std::scoped_lock lock(registry_mutex_);
-          !registry_.has_writing_connection(volume.name))
-        continue;
+      {
+        const std::scoped_lock lock(registry_mutex_);
+        registry_.expire_expected_resends(clock_.get_time());
+        if (!registry_.has_writing_connection(volume.name)) continue;
+      }
       const auto query = query_export(volume);
       const auto info = co_await query;
       if (!info || !is_attached_writer(gateway_, info->access())) continue;
@@ -186,7 +189,7 @@ class ReconnectGuard final : public nbd::ConnectionServer {
           gateway_, info->access(), info->writer_change_count(), info->last_writes());
       {
         const std::scoped_lock lock(registry_mutex_);
-        registry_.update_expected_resends(volume.name, writers, clock_.get_time());
+        registry_.mark_expected_resends(volume.name, writers);
         registry_.begin_confirmation(volume.name);
       }
       const auto confirmation = confirm_write_replies(export_index);
@@ -258,7 +261,7 @@ class ReconnectGuard final : public nbd::ConnectionServer {
   uint64_t boot_id_;
   std::mutex registry_mutex_;  // The threads of server_ record their writes.
   ClientRegistry registry_;
-  std::atomic<uint64_t> last_connection_id_ = 0;  // Changes only under registry_mutex_.
+  std::atomic<uint64_t> connection_change_count_ = 0;  // Changes only under registry_mutex_.
   std::unique_ptr<nbd::ConnectionServer> server_;
   bool is_stopping_ = false;
   Logger logger_{"nbd"};

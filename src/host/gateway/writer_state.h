@@ -37,11 +37,16 @@ inline bool may_other_writer_have_written(const WriterState& earlier, const Writ
          current.has_other_writer;
 }
 
+inline bool may_other_write_id_have_changed(const WriterState& earlier,
+                                            const WriterState& current) {
+  return earlier.other_write_id == 0 || earlier.other_write_id != current.other_write_id;
+}
+
 inline bool may_other_local_writer_have_written(const WriterState& earlier,
                                                 const WriterState& current) {
   return (earlier.has_other_local_writer || current.has_other_local_writer ||
           earlier.other_attach_id != current.other_attach_id) &&
-         (earlier.other_write_id == 0 || earlier.other_write_id != current.other_write_id);
+         may_other_write_id_have_changed(earlier, current);
 }
 
 }  // namespace pairstore

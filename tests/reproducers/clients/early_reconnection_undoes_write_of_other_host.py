@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A resend does not undo the write of a host that attached after the client's reconnection.
 
 A client's write of O to a shared volume is applied, and db1's gateway crashes before the client

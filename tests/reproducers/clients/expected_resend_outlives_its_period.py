@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 # Extended: it waits for the resend period of 60 s.
 """A gateway refuses the repetition of a write only within 60 s of its process's first write.
 
