@@ -5,6 +5,8 @@ the reply, but the network drops it. db2 reads O and writes N. The gateway resta
 records the connection as drained. QEMU's connection is reset, and it resends O, which undoes N.
 --control stops the gateway with SIGKILL.
 --no-restart leaves the gateway running.
+--single-process uses a proxy that does not fork.
+--container runs the gateway in a PID namespace, and needs --no-restart.
 """
 
 import subprocess
@@ -15,6 +17,7 @@ from client_support import (IS_CONTROL, connect_nbd, register_host,
                             run_scenario, set_packet_filter, start_cluster,
                             start_gateway, start_process, stop_gateway,
                             wait_until)
+from resend_support import PID_NAMESPACE_PREFIX
 
 PROXY_PORT = 10809
 # Like `socat TCP-LISTEN:PORT,fork UNIX-CONNECT:PATH`.
@@ -26,9 +29,11 @@ import sys
 listener = socket.create_server(("127.0.0.1", int(sys.argv[1])))
 while True:
     client = listener.accept()[0]
-    if os.fork() == 0:
+    is_forking = sys.argv[3] == "True"
+    if not is_forking or os.fork() == 0:
         try:
-            listener.close()
+            if is_forking:
+                listener.close()
             server = socket.socket(socket.AF_UNIX)
             server.connect(sys.argv[2])
             while True:
@@ -36,8 +41,12 @@ while True:
                 if not (data := source.recv(65536)):
                     break
                 (server if source is client else client).sendall(data)
+        except OSError:
+            pass
         finally:
-            os._exit(0)
+            if is_forking:
+                os._exit(0)
+        server.close()
     client.close()
 """
 
@@ -51,10 +60,13 @@ def run_case(stack, directory):
     cluster = start_cluster(stack, directory)
     cluster.run("volume", "create", "records", "--size", "64M", "--shared")
     db1, db2 = (register_host(cluster, name, "records") for name in ("db1", "db2"))
+    if "--container" in sys.argv:
+        db1 = db1.with_prefix(PID_NAMESPACE_PREFIX)
     socket_path = directory / "db1.sock"
     start_gateway(stack, db2, "records", directory / "db2.sock")
     gateway = start_gateway(stack, db1, "records", socket_path)
-    start_process(stack, [sys.executable, "-c", PROXY, PROXY_PORT, socket_path])
+    start_process(stack, [sys.executable, "-c", PROXY, PROXY_PORT, socket_path,
+                          "--single-process" not in sys.argv])
     time.sleep(1)
     output_path = directory / "qemu.txt"
     options = ("driver=nbd,export=records,server.type=inet,server.host=127.0.0.1,"

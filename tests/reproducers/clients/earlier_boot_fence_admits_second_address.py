@@ -4,6 +4,7 @@ Under b565d36, an iSCSI host with two storage networks is replaced by one with o
 which fences the original's first address. After the upgrade the replacement writes N and logs out.
 After a takeover the original writes O from its second address, which the fence does not name.
 --control replaces the host after the upgrade.
+--early-return has the replacement write N before the upgrade, and never log in again.
 --nvme uses NVMe/TCP, with one Host Identifier.
 """
 
@@ -13,6 +14,8 @@ import sys
 from client_support import BINARY, IS_CONTROL, Cluster, run_scenario
 from harness.releases import THIRD_RELEASE, build_release
 from writer_support import StockHost, read_first_byte
+
+IS_EARLY = "--early-return" in sys.argv and not IS_CONTROL
 
 
 def write_and_log_out(host, number, character, is_upgraded):
@@ -33,7 +36,8 @@ def run_case(stack, directory):
     cluster.create_volume("records", controller="pair0-a")
     host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
     for number in (10,) if IS_CONTROL else (10, 20):
-        write_and_log_out(host, number, "1", is_upgraded=False)
+        character = "N" if IS_EARLY and number == 20 else "1"
+        write_and_log_out(host, number, character, is_upgraded=False)
 
     program_path.unlink()
     shutil.copy(BINARY, program_path)
@@ -43,7 +47,8 @@ def run_case(stack, directory):
     cluster.wait_for_pools(takeover_possible=True)
     cluster.run("rolling-restart", "--ignore-host-paths")
     cluster.wait_for_pools(takeover_possible=True)
-    write_and_log_out(host, 20, "N", is_upgraded=True)
+    if not IS_EARLY:
+        write_and_log_out(host, 20, "N", is_upgraded=True)
     cluster.run("takeover", "pair0-a", "--ignore-host-paths")
     result = host.connect_two_networks(10, 10)[1].write_sector("O")
     value = read_first_byte(stack, directory, cluster, "records")

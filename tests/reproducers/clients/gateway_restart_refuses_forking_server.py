@@ -6,6 +6,7 @@ It takes the worker for a proxy, so the worker and each new worker get EPERM for
 although the other host has never written.
 --control gives the server no listening socket.
 --kill-worker kills the idle worker instead, and leaves the gateway running.
+--network-connection gives each worker a TCP connection, which carries no data.
 """
 
 import multiprocessing
@@ -22,6 +23,9 @@ WRITER_QUERY_INTERVAL_SECONDS = 1
 
 def run_worker(pipe, socket_path):
     clients = []
+    if "--network-connection" in sys.argv:
+        listener = socket.create_server(("127.0.0.1", 0))
+        clients.append(socket.create_connection(listener.getsockname()))
     while text := pipe.recv():
         try:
             clients.append(connect_nbd(socket_path, "records"))

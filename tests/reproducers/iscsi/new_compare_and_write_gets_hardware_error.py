@@ -7,9 +7,11 @@ over. After a planned takeover, in which no command was outstanding, db1 tries t
 again. Every attempt gets HARDWARE ERROR for as long as db2 holds it.
 
 --control leaves the takeover out.
+--lost-connection closes db1's connection before it acknowledges GOOD, instead of the takeover.
 """
 
 import struct
+import sys
 
 from iscsi_support import GOOD, SECTOR_SIZE, run_script, wait_until
 
@@ -31,11 +33,16 @@ def run_case(cluster, is_control):
         lun = host.find_lun("data")
     sessions = [first_host.log_in(0), first_host.log_in(1)]
     assert swap_sector(sessions[0], lun, b"\0", b"1").status == GOOD
-    assert sessions[0].read(lun, 0).status == GOOD  # Its ExpStatSN acknowledges that status.
+    if "--lost-connection" in sys.argv and not is_control:
+        sessions[0].close()
+        sessions[0] = first_host.log_in(0)
+    # On the same session, its ExpStatSN acknowledges that status.
+    assert sessions[0].read(lun, 0).status == GOOD
     assert swap_sector(second_host.log_in(0), lun, b"1", b"2").status == GOOD
-    if not is_control:
+    has_takeover = not is_control and "--lost-connection" not in sys.argv
+    if has_takeover:
         cluster.run("takeover", "pair0-a", "--ignore-host-paths")
-    session = sessions[0 if is_control else 1]
+    session = sessions[1 if has_takeover else 0]
     wait_until(lambda: session.read(lun, 0).status == GOOD, "the session can read")
     responses = [swap_sector(session, lun, b"\0", b"1") for _ in range(3)]
     is_bug = any(response.sense >> 16 != MISCOMPARE for response in responses)

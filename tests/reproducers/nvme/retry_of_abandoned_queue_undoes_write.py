@@ -5,9 +5,11 @@ sees that queue open. db2 reads A and writes B. db1 then retries its write on it
 db2 reads A again.
 
 --control loses no packet, so the second write of A is a new one, and must be applied.
+--unread-completion loses no packet either, but db1 never reads the first write's completion.
 """
 
 import contextlib
+import sys
 from pathlib import Path
 
 from nvme_support import IS_CONTROL, Verdict, run_case, start_cluster
@@ -33,7 +35,8 @@ def run_writes(directory: Path) -> Verdict:
 
         queue = paths[0].io_queues[1]
         rule = f"tcp dport {queue.socket.getsockname()[1]}"
-        with contextlib.nullcontext() if IS_CONTROL else drop_packets(rule):
+        is_lossless = IS_CONTROL or "--unread-completion" in sys.argv
+        with contextlib.nullcontext() if is_lossless else drop_packets(rule):
             command_id = queue.submit_command(WRITE, namespace_id, data=b"A" * SECTOR_SIZE)
             if IS_CONTROL:
                 assert queue.wait_for_response(command_id).status == SUCCESS
