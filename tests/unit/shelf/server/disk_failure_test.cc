@@ -32,6 +32,20 @@ class ShelfDiskFailureTest : public ShelfFixture {
     EXPECT_EQ(execute_request(kWrite, block_).status, kOk);
   }
 
+  // Restarts the server with shelf_timeout, sends a request, and returns the callback of its first
+  // operation on the disk with that role. Until then, slow real I/O cannot count as a stall.
+  Callback<Status> start_stalled_request(Duration shelf_timeout, const std::string& role,
+                                         ShelfOpcode opcode, std::string_view payload = {}) {
+    cluster_.settings.detection.shelf_timeout = shelf_timeout;
+    intercepting_runtime_.pause_clock();
+    restart_server();
+    reserve_epoch(1);
+    send_request(opcode, payload);
+    Callback<Status> on_complete = intercept_operation(role);
+    intercepting_runtime_.resume_clock();
+    return on_complete;
+  }
+
   const std::string data_path_ = get_disk_path("data0");
 };
 
@@ -91,8 +105,14 @@ TEST_F(ShelfDiskFailureTest, FailedLabelWriteFailsTheDiskUntilTheNextReserve) {
 TEST_F(ShelfDiskFailureTest, FailedLogMarkerEndsTheSessionUntilTheNextReserve) {
   header_.disk_index = kLogDiskIndex;
   for (const std::string role : {"log", "mailbox"}) {
-    EXPECT_EQ(execute_request(kWriteDurable, block_).status, kOk);
-    intercept_operation(role)(io_error_);
+    // The marker is written heartbeat_interval after the write starts, which can precede the reply.
+    const uint64_t previous_bytes = server_->get_statistics().log_written_bytes;
+    const uint64_t write_id = send_request(kWriteDurable, block_);
+    ASSERT_TRUE(
+        run_until([&] { return server_->get_statistics().log_written_bytes > previous_bytes; }));
+    auto complete_marker_write = intercept_operation(role);
+    EXPECT_EQ(wait_for_reply(write_id).status, kOk);
+    complete_marker_write(io_error_);
     EXPECT_EQ(execute_request(kCheckReservation).status, kSessionExpired) << role;
     reserve_epoch(1);
     EXPECT_EQ(execute_request(kCheckReservation).status, kOk) << role;
@@ -109,11 +129,7 @@ TEST_F(ShelfDiskFailureTest, RemovedMailboxDiskFailsEveryControlRequest) {
 
 TEST_F(ShelfDiskFailureTest, KeepalivesDoNotHideAStalledMailboxDisk) {
   constexpr Duration kTimeout = std::chrono::milliseconds(200);
-  cluster_.settings.detection.shelf_timeout = kTimeout;
-  restart_server();
-  reserve_epoch(1);
-  send_request(kWriteMailbox, "record");
-  const auto stalled_write = intercept_operation("mailbox");
+  const auto stalled_write = start_stalled_request(kTimeout, "mailbox", kWriteMailbox, "record");
   run_for(2 * kTimeout);
   send_request(kKeepalive);
   ASSERT_TRUE(run_until([&] { return close_error_.has_value(); }));
@@ -125,22 +141,15 @@ TEST_F(ShelfDiskFailureTest, KeepalivesDoNotHideAStalledMailboxDisk) {
 
 TEST_F(ShelfDiskFailureTest, ReadOfAStalledDiskIsNoIoError) {
   constexpr Duration kTimeout = std::chrono::milliseconds(200);
-  cluster_.settings.detection.shelf_timeout = kTimeout;
-  restart_server();
-  reserve_epoch(1);
-  send_request(kWrite, block_);
-  const auto stalled_write = intercept_operation("data0");
+  const auto stalled_write = start_stalled_request(kTimeout, "data0", kWrite, block_);
   ASSERT_TRUE(run_until([&] { return close_error_.has_value(); }));
   connect_to_server(Service::kShelf);
   EXPECT_EQ(execute_request(kRead).status, kUnavailable);
 }
 
 TEST_F(ShelfDiskFailureTest, ReservationExcludesAStalledDataDiskUntilItsIoHasFinished) {
-  cluster_.settings.detection.shelf_timeout = std::chrono::milliseconds(500);
-  restart_server();
-  reserve_epoch(1);
-  send_request(kWrite, block_);
-  auto complete_write = intercept_operation("data0");
+  constexpr Duration kTimeout = std::chrono::milliseconds(500);
+  auto complete_write = start_stalled_request(kTimeout, "data0", kWrite, block_);
   ASSERT_TRUE(run_until([&] { return close_error_.has_value(); }));
   // On a busy machine, the other disks can stall for a moment too.
   const auto try_reserve = [this] {
@@ -165,11 +174,7 @@ TEST_F(ShelfDiskFailureTest, ReservationExcludesAStalledDataDiskUntilItsIoHasFin
 }
 
 TEST_F(ShelfDiskFailureTest, ReadsDoNotHideAStalledSync) {
-  cluster_.settings.detection.shelf_timeout = std::chrono::milliseconds(200);
-  restart_server();
-  reserve_epoch(1);
-  send_request(kSync);
-  const auto stalled_sync = intercept_operation("data0");
+  const auto stalled_sync = start_stalled_request(std::chrono::milliseconds(200), "data0", kSync);
   const PeriodicTimer read_timer(*runtime_, std::chrono::milliseconds(5), [this] {
     if (!close_error_) send_request(kRead);
   });

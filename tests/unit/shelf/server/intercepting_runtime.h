@@ -15,6 +15,17 @@ class InterceptingRuntime final : public Runtime {
     destination_ = &destination;
   }
 
+  // get_time() is constant until resume_clock(), and then continues from that value. Timers are
+  // not affected.
+  void pause_clock() {
+    pause_time_ = get_time();
+    is_clock_paused_ = true;
+  }
+  void resume_clock() {
+    clock_offset_ = base_.get_time() - pause_time_;
+    is_clock_paused_ = false;
+  }
+
   Result<std::unique_ptr<DiskFile>> open_disk_file(const std::string& path,
                                                    uint64_t size_if_created) override {
     auto file = base_.open_disk_file(path, size_if_created);
@@ -36,7 +47,9 @@ class InterceptingRuntime final : public Runtime {
   std::unique_ptr<Stream> connect(const Address& address) override {
     return base_.connect(address);
   }
-  [[nodiscard]] TimePoint get_time() const override { return base_.get_time(); }
+  [[nodiscard]] TimePoint get_time() const override {
+    return is_clock_paused_ ? pause_time_ : base_.get_time() - clock_offset_;
+  }
   uint64_t generate_random() override { return base_.generate_random(); }
   [[nodiscard]] uint64_t get_boot_id() const override { return base_.get_boot_id(); }
   Result<std::unique_ptr<WorkerLoop>> start_worker() override { return base_.start_worker(); }
@@ -76,6 +89,9 @@ class InterceptingRuntime final : public Runtime {
   Runtime& base_;
   std::string intercepted_path_;
   Callback<Status>* destination_ = nullptr;
+  bool is_clock_paused_ = false;
+  TimePoint pause_time_;
+  Duration clock_offset_{};
 };
 
 }  // namespace pairstore
