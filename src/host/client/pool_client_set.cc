@@ -89,7 +89,7 @@ Task<std::optional<std::string>> PoolClientSet::check_sessions(Duration timeout)
     const PoolClientStatistics statistics = client->get_statistics();
     if (statistics.client_id == 0 || statistics.has_failed) continue;
     if (statistics.is_pool_offline) {
-      if (!have_all_volumes_left(name)) silent_name = name;
+      silent_name = name;
     } else {
       checks[name] = send_session_query(*client, condition);
     }
@@ -98,15 +98,9 @@ Task<std::optional<std::string>> PoolClientSet::check_sessions(Duration timeout)
   const auto is_complete = [&] { return std::ranges::none_of(checks, is_running); };
   const auto wait = condition.wait_until(is_complete, timeout);
   co_await wait;
-  for (const auto& [name, check] : checks) {
-    if (check.is_running() && !have_all_volumes_left(name)) co_return name;
-  }
+  const auto silent = std::ranges::find_if(checks, is_running);
+  if (silent != checks.end()) silent_name = silent->first;
   co_return silent_name;
-}
-
-bool PoolClientSet::have_all_volumes_left(const std::string& pool_name) const {
-  const auto entry = volume_counts_.find(pool_name);
-  return entry != volume_counts_.end() && entry->second == 0;
 }
 
 Task<Status> PoolClientSet::close_sessions(Duration timeout) {

@@ -25,21 +25,16 @@ class PoolClientSet {
 
   // Call before the first use of pool, because a first session fences every namesake there, also
   // this process's successor. Fails if pool has had a namesake, and another pool cannot confirm
-  // within timeout that this process has not been fenced. A pool need not answer once this process
-  // has followed all its volumes out of it, because a successor opens those in their present pools.
+  // within timeout that this process has not been fenced.
   Task<Status> check_first_use(PoolLocator pool, std::optional<Duration> timeout);
-  // Each volume's client is registered in the pool to which it sends its requests.
-  void register_volume(const std::string& pool_name) { ++volume_counts_[pool_name]; }
-  void unregister_volume(const std::string& pool_name) { --volume_counts_.at(pool_name); }
   // Calls PoolClient::close_session() on every client.
   Task<Status> close_sessions(Duration timeout);
 
  private:
   PoolClient& get_client(const PoolLocator& pool, const PoolClientOptions& options);
   // Lets each pool report within timeout that a successor has fenced this process, after which
-  // every client fails with kFenced. Returns the name of a pool that must answer and has not.
+  // every client fails with kFenced. Returns the name of a pool that has not answered, if any.
   Task<std::optional<std::string>> check_sessions(Duration timeout);
-  [[nodiscard]] bool have_all_volumes_left(const std::string& pool_name) const;
   void replace_failed_client(std::unique_ptr<PoolClient>& client, ClientId last_older_client_id);
   Result<PoolLocator> resolve_location(const proto::PoolLocation& location);
 
@@ -50,7 +45,6 @@ class PoolClientSet {
   // The volumes that were opened through these keep failing.
   std::vector<std::unique_ptr<PoolClient>> failed_clients_;
   std::map<std::string, std::unique_ptr<PoolClient>> clients_;  // By pool name.
-  std::map<std::string, size_t> volume_counts_;                 // By pool name.
 };
 
 proto::PoolLocation make_pool_location(const PoolLocator& pool);

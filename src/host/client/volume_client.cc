@@ -22,12 +22,7 @@ class VolumeClient final : public MoveFollowingClient {
         location_{&client, volume_id},
         recent_addresses_{{pool_name, volume_id}},
         refusal_condition_(clock),
-        tracking_task_(track_location()) {
-    pools_->register_volume(pool_name);
-  }
-  VolumeClient(const VolumeClient&) = delete;
-  VolumeClient& operator=(const VolumeClient&) = delete;
-  ~VolumeClient() override { pools_->unregister_volume(recent_addresses_.front().pool_name); }
+        tracking_task_(track_location()) {}
 
   void read(VolumeId /*volume_id*/, uint64_t offset, MutableByteSpan destination,
             Callback<Status> on_complete) override {
@@ -434,8 +429,6 @@ class VolumeClient final : public MoveFollowingClient {
     location_ = destination;
     recent_addresses_ = {{result->redirect().destination().pool_name(), destination.volume_id},
                          recent_addresses_.front()};
-    pools_->register_volume(recent_addresses_.front().pool_name);
-    pools_->unregister_volume(recent_addresses_.back().pool_name);
     if (fence_status_) fence_status_ = std::move(fence_status);
     co_return Status();
   }

@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A replaced library process never fences its successor, also after its volume has moved back.
 
 The first process follows `records` out of a pool and is paused. The volume moves back. A successor

@@ -1,3 +1,4 @@
+# Known issue: shows in every run.
 """A library process with an instance_name can open volumes after a pair's orderly removal.
 
 The process has followed its volume out of pair0, which is then drained, removed and stopped. It
