@@ -14,12 +14,14 @@ constexpr Duration kSessionCheckInterval = std::chrono::milliseconds(250);
 // As last_older_client_id, it makes a pool refuse the session if it knows any namesake.
 constexpr ClientId kLowestClientId = 1;
 
-Task<> send_session_query(PoolClient& client, Condition& reply_condition) {
+// Returns false if the query ends by the client's request_timeout.
+Task<bool> send_session_query(PoolClient& client, Condition& reply_condition) {
   proto::MoveQuery query;
   query.set_locate_volume_id(0);  // This kind of query needs a valid session.
   const auto reply = client.query_move(std::move(query));
-  std::ignore = co_await reply;
+  const auto result = co_await reply;
   reply_condition.notify_all();
+  co_return result || result.error().code != ErrorCode::kTimeout;
 }
 
 }  // namespace
@@ -83,7 +85,7 @@ Task<Status> PoolClientSet::check_first_use(PoolLocator pool, std::optional<Dura
 
 Task<std::optional<std::string>> PoolClientSet::check_sessions(Duration timeout) {
   Condition condition(runtime_);
-  std::map<std::string, Task<>> checks;
+  std::map<std::string, Task<bool>> checks;
   std::optional<std::string> silent_name;
   for (const auto& [name, client] : clients_) {
     const PoolClientStatistics statistics = client->get_statistics();
@@ -98,8 +100,11 @@ Task<std::optional<std::string>> PoolClientSet::check_sessions(Duration timeout)
   const auto is_complete = [&] { return std::ranges::none_of(checks, is_running); };
   const auto wait = condition.wait_until(is_complete, timeout);
   co_await wait;
-  const auto silent = std::ranges::find_if(checks, is_running);
-  if (silent != checks.end()) silent_name = silent->first;
+  for (const auto& [name, check] : checks) {
+    if (check.is_running()) co_return name;
+    const bool is_answered = co_await check;
+    if (!is_answered) co_return name;
+  }
   co_return silent_name;
 }
 

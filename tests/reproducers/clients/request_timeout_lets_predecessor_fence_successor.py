@@ -1,4 +1,3 @@
-# Known issue: shows in every run.
 """A replaced library process with a request_timeout never fences its successor.
 
 A successor with the same instance_name opens `records`, which fences the first process there, and
