@@ -34,10 +34,9 @@ Status change_pair(const SharedPairArguments& arguments, const char* method, con
 }
 
 // The pair's nodes may be stopped next, and only they redirect a host whose volume has just moved.
-// A pair that the cluster file lacks is lost.
 Status remove_pair(const SharedPairArguments& arguments, const ApiCaller& api) {
   Status status = change_pair(arguments, "DELETE", api);
-  if (status && find_pair_pools(api.config, arguments->name)) wait_for_idle_hosts();
+  if (status) wait_for_idle_hosts();
   return status;
 }
 

@@ -1,4 +1,3 @@
-# Known issue: shows in some runs.
 """A pair can be stopped once `pair remove` has returned, with any copy of the cluster file.
 
 The operator's copy is from before the pair was added. `pair remove` takes the pair for a lost one

@@ -42,7 +42,7 @@ def run_case(stack, directory):
     cluster.wait_for_pools(OWNER, current_owner=PARTNER, state="online")
     second_result = library.execute_command("open", "records")
     results = (attach_result, first_result, second_result)
-    return any("does not exist" in result for result in results), (
+    return any(result != "ok" for result in results), (
         "attach: {}\nopen_volume: {}\nopen_volume after the takeover: {}".format(*results))
 
 
