@@ -9,23 +9,6 @@ from harness.guest_kernel import LINUX_6_1
 from harness.waiting import wait_until
 
 
-def connect_without_owner(host):
-    """Return the output of a `connect --once` whose login the guest's kernel has not failed.
-
-    Linux refuses a login request while it still holds the task of the previous one, which can
-    outlast the response. The service repeats a failed login, but --once does not.
-    """
-    def count_refused_requests():
-        return host.guest.run("dmesg").count("Login/Text in progress. Cannot start new task")
-
-    def try_connect():
-        previous_count = count_refused_requests()
-        output = host.run_connect("--once", expected_status=1)
-        return output if count_refused_requests() == previous_count else None
-
-    return wait_until(try_connect, "the kernel sends every login request")
-
-
 def test_service_restores_sessions_and_follows_a_silent_controller(unstarted_cluster, tmp_path):
     with (
         start_portal_pair(unstarted_cluster) as pair,
@@ -40,7 +23,7 @@ def test_service_restores_sessions_and_follows_a_silent_controller(unstarted_clu
         # The host boots while a controller is down.
         pair.kill_nodes(OWNER)
         pair.wait_for_owner(PARTNER)
-        assert f"no path to {OWNER}" in connect_without_owner(host)
+        assert f"no path to {OWNER}" in host.run_connect("--once", expected_status=1)
         assert len(guest.run("iscsiadm --mode session").splitlines()) == 1
         host.start_connect_service()
         pair.repair_owner_machine()

@@ -24,6 +24,8 @@ struct ConnectArguments {
 
 // Keeps the load of all hosts on the managers low.
 constexpr int kScansPerPoolListing = 10;
+// For --once. Linux can fail an iSCSI login by a race between two of its requests.
+constexpr int kMaxConnectAttemptCount = 3;
 
 struct ConnectReport {
   Json volumes = Json::array();
@@ -40,7 +42,11 @@ Task<> connect_pool(PoolConnector& connector, ConnectReport& report) {
   if (!scanned) add_error("cannot list the volumes", scanned.error());
   if (connector.get_volumes().empty()) co_return;
 
-  const std::vector<Status> results = co_await connector.connect_paths();
+  std::vector<Status> results;
+  for (int attempt = 0; attempt < kMaxConnectAttemptCount; ++attempt) {
+    results = co_await connector.connect_paths();
+    if (std::ranges::all_of(results, &Status::has_value)) break;
+  }
   for (size_t index = 0; index < results.size(); ++index) {
     if (results[index]) continue;
     add_error("no path to " + pool.get_pair().controllers[index].name, results[index].error());
