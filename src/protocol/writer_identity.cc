@@ -169,6 +169,7 @@ void remove_fourth_level_fields(proto::VolumeAccess& access) {
   for (auto& scope : *access.mutable_follower_scopes()) remove_partner_path(scope);
   for (auto& fence : *access.mutable_fences()) {
     fence.clear_covers_partner_path();
+    fence.clear_holder_boot_ids();
     if (fence.has_identity()) remove_partner_path(*fence.mutable_identity());
   }
   for (auto& writer : *access.mutable_writers()) {

@@ -594,6 +594,9 @@ void AccessControl::fence_writers(const std::string& volume_name) {
 }
 
 void AccessControl::import_volume(VolumeId volume_id, proto::VolumeAccess access) {
+  if (claims_.has_strict_fences() && !access.has_same_controllers()) {
+    VolumeClaim::store_holder_boot_ids(access);
+  }
   // Client IDs have no meaning outside their pool, which may also see other peer addresses.
   access.clear_writer_client_ids();
   for (proto::VolumeAccess::Writer& writer : *access.mutable_writers()) {

@@ -27,18 +27,19 @@ bool may_be_partner_path(const WriterIdentity& boot, const WriterIdentity& initi
          compare_writers(boot, "", initiator, "") == WriterMatch::kSameBoot;
 }
 
-// True if writers has initiators of that host, and each has a recorded partner path, none of which
-// is initiator.
-bool has_only_other_partner_paths(const VolumeClaim::WriterMap& writers,
-                                  const WriterIdentity& initiator) {
-  bool has_initiator = false;
+// Returns the boot IDs of both paths of the writers that are initiators of that host. The result is
+// empty unless each has a recorded partner path.
+std::vector<uint64_t> list_holder_boot_ids(const VolumeClaim::WriterMap& writers,
+                                           const WriterIdentity& initiator) {
+  std::vector<uint64_t> boot_ids;
   for (const auto& [holder, state] : writers) {
     if (!holder.has_same_machine(initiator)) continue;
-    const std::vector<uint64_t> boot_ids = holder.list_partner_boot_ids();
-    if (boot_ids.empty() || absl::c_linear_search(boot_ids, initiator.boot_id)) return false;
-    has_initiator = true;
+    const std::vector<uint64_t> partner_boot_ids = holder.list_partner_boot_ids();
+    if (partner_boot_ids.empty()) return {};
+    boot_ids.push_back(holder.boot_id);
+    boot_ids.insert(boot_ids.end(), partner_boot_ids.begin(), partner_boot_ids.end());
   }
-  return has_initiator;
+  return boot_ids;
 }
 
 // All iSCSI initiators have one digest, which therefore tells no machines apart.
@@ -280,10 +281,16 @@ Status VolumeClaim::check_other_paths(const Volume& volume, const WriterIdentity
     return writer.first.has_same_machine(initiator) &&
            writer.first.host_identifier_digest == initiator.host_identifier_digest;
   };
-  const bool differs_from_holders = has_only_other_partner_paths(writers, initiator);
+  const std::vector<uint64_t> holder_boot_ids = list_holder_boot_ids(writers, initiator);
+  const auto excludes_initiator = [&initiator](const auto& boot_ids) {
+    return !boot_ids.empty() && !absl::c_linear_search(boot_ids, initiator.boot_id);
+  };
   for (const auto& [scope, fence] : fences) {
     if (fence.is_lifted()) continue;
     // A fence from below feature level 4 has no partner path, and must not refuse the holder's.
+    const bool differs_from_holders = holder_boot_ids.empty()
+                                          ? excludes_initiator(fence.holder_boot_ids())
+                                          : excludes_initiator(holder_boot_ids);
     const bool covers_initiator =
         fence.covers_partner_path() || (scope.partner_boot_id == 0 && differs_from_holders);
     const bool may_be_fenced_boot =
@@ -297,6 +304,18 @@ Status VolumeClaim::check_other_paths(const Volume& volume, const WriterIdentity
                       volume.name(), format_scope_name(scope));
   }
   return {};
+}
+
+void VolumeClaim::store_holder_boot_ids(proto::VolumeAccess& access) {
+  VolumeClaim claim;
+  claim.load(access);
+  for (proto::VolumeAccess::Fence& fence : *access.mutable_fences()) {
+    const WriterIdentity scope = get_stored_identity(fence, fence.host_name());
+    if (fence.is_lifted() || fence.covers_partner_path() || scope.partner_boot_id != 0) continue;
+    const std::vector<uint64_t> boot_ids = list_holder_boot_ids(claim.writers, scope);
+    if (!boot_ids.empty())
+      fence.mutable_holder_boot_ids()->Assign(boot_ids.begin(), boot_ids.end());
+  }
 }
 
 bool VolumeClaim::is_replaced_path(const WriterIdentity& writer,

@@ -117,6 +117,9 @@ struct VolumeClaim {
   // change of its host's allows_multiple_addresses.
   [[nodiscard]] Status check_other_paths(const Volume& volume,
                                          const WriterIdentity& initiator) const;
+  // Must precede the removal of the writers' partner paths from access, on which
+  // check_other_paths() depends for a fence from below feature level 4.
+  static void store_holder_boot_ids(proto::VolumeAccess& access);
   // True if the writer is among the former_paths, and an initiator is among the holders that
   // exclude it. That initiator was taken for the writer's other path, and has proved to be another
   // boot.
