@@ -15,3 +15,4 @@ others are written as a last resort for reads, without becoming valid.
 
 **Cost.** A permanently bad sector in a row that has lost a whole shelf keeps its segment degraded until garbage collection frees it.
 That needs the row's lost blocks to be overwritten.
+`tests/reproducers/disks/bad_sector_and_shelf_loss_keep_pool_degraded.py` is expected to fail.

@@ -14,3 +14,4 @@ only the stored one, and keeps a parity column.
 
 **Not fixed.** A pool that already lacks the reserve, such as one of 0.1.0, may hold more than fits with parity. Limiting it would fail writes that work
 today, so it behaves as before until `disk grow`.
+`tests/reproducers/manager/first_release_pool_writes_without_parity.py` is expected to fail. It has one data disk per shelf; a full pool of 96 MiB with two kept its parity.

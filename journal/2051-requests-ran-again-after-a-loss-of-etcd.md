@@ -21,3 +21,4 @@ In `tests/reproducers/manager`: `repeated_creation_runs_again_after_etcd_loss.py
 ## Cost and limits
 
 A refusal costs three commands, and about a second if one of those pools is offline. It is only in etcd if no pool stores it. During that day a creation, like a deletion, fails while such a pool is offline.
+`tests/reproducers/admitted/unstored_refusal_runs_after_etcd_loss.py` is expected to fail. It deletes a host, because a volume's deletion times out while the pools are offline.

@@ -20,3 +20,4 @@ In `tests/reproducers/manager`: `takeover_restarts_overlap_without_manager.py`.
 ## Cost and limits
 
 It needs feature level 4. Without a manager, the time for which the pool is offline does not count.
+`tests/reproducers/manager/pool_outage_extends_overlap_without_manager.py` is expected to fail.

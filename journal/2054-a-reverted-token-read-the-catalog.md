@@ -20,3 +20,4 @@ In `tests/reproducers/manager`: `reverted_token_reads_while_no_pool_answers.py`.
 ## Cost and limits
 
 Those routes still accept such a token. A reverted manager's state equals that of an outage before the revocation, in which they must work.
+`tests/reproducers/manager/reverted_token_reads_status.py` is expected to fail.

@@ -22,3 +22,5 @@ In `tests/reproducers/manager`: `giveback_runs_after_manager_resumes.py`. The la
 ## Cost and limits
 
 A takeover, giveback or `pool create` that another manager has refused can still run late, unless the pool has had a takeover or the controller a restart since.
+That has no test. In an attempt, the second manager answered a giveback to a stopped controller with status 503, and the first one ran it
+when it resumed. That status leaves the outcome open, so it is no refusal. A refusal with a status below 500 was not provoked.

@@ -9,3 +9,4 @@
 **Tests.** `tests/reproducers/clients/trim_waits_for_neighbours_snapshot_deletion.py`.
 
 **Cost.** After several clones of a sparse volume are trimmed, trims of shared blocks still wait for those sweeps, which protects the disks.
+`tests/reproducers/manager/trimmed_clones_delay_trim_of_other_volume.py` is expected to fail. It limits each shelf to 4 KiB/s; at 32 KiB/s the trim took under 10 s.

@@ -15,3 +15,4 @@ and garbage collection could not read them.
 
 **Not covered.** A failed disk and a lost shelf are more faults than the parity promises to survive. With more failed disks, a full pool still writes
 degraded segments. By calculation, a large pool that is nearly full also has too little space left for the narrower segments of a long shelf outage.
+That has no test. In one attempt, the script above with a 99% full pool of 2 GiB overwrote its volume twice during the outage without a stall, in 8 minutes.

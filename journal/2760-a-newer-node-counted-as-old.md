@@ -17,3 +17,5 @@ listed epoch, and reports one that the next takeover must have found.
 
 **Limit.** Without a receipt, an owner's last records, and the last logged group, equal records that were never committed, which
 ordinary takeovers abandon. Only a sync of the header before each acknowledgement could tell them apart.
+`tests/reproducers/admitted/power_loss_hides_newer_write_from_restored_nodes.py` is expected to fail.
+An intact header hides the write too, if the partner lost power before it had learned of the commit.

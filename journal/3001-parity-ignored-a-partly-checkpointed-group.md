@@ -15,3 +15,4 @@ A rebuilt sector before the tail's block is not needed, and does not count as a 
 
 **Limit.** If the journal was so full that its next lap had overwritten the start of that group, the parity cannot rebuild the sector.
 Recovery then reports the gap as before.
+`tests/reproducers/admitted/next_lap_defeats_parity_repair.py` is expected to fail.

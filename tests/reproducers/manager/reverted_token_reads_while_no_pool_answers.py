@@ -12,10 +12,8 @@ from cluster.etcd import read_prefix, write_keys
 from harness.api import get_address, send_http_request
 from harness.journal_loss import stop_controllers
 
-ROUTE = "/v1/pairs"
 
-
-def run_case():
+def run_case(route="/v1/pairs"):
     with start_cluster() as cluster:
         token = cluster.run("token", "create", "monitoring").stdout.strip()
         old_values = {prefix + name: value.encode() for prefix in ("tokens/", "versions/tokens/")
@@ -25,9 +23,10 @@ def run_case():
         stop_controllers(cluster, "pair0")
         if not IS_CONTROL:
             write_keys(cluster, old_values)
-        status, _ = send_http_request(get_address(cluster, "managers"), "GET", ROUTE, None,
+        status, _ = send_http_request(get_address(cluster, "managers"), "GET", route, None,
                                       {"Authorization": f"Bearer {token}"})
-        return status == 200, f"GET {ROUTE} with the revoked token gets status {status}"
+        return status == 200, f"GET {route} with the revoked token gets status {status}"
 
 
-run_script(run_case)
+if __name__ == "__main__":
+    run_script(run_case)

@@ -22,7 +22,7 @@ MANAGER_GROUP_ID = 64123
 VOLUME_SIZE = 3 * MIB
 
 
-def cut_manager_from_pair(cluster, pair_index):
+def cut_manager_from_pair(cluster, pair_index, verdict):
     pair = tomllib.loads(cluster.config_path.read_text())["pairs"][pair_index]
     rules = ["add table inet faults",
              "add chain inet faults output { type filter hook output priority 0; }"]
@@ -30,11 +30,11 @@ def cut_manager_from_pair(cluster, pair_index):
         for node in nodes:
             first_port = int(node["address"].rsplit(":", 1)[1])
             rules += [f"add rule inet faults output meta skgid {MANAGER_GROUP_ID} "
-                      f"tcp dport {first_port + index} drop" for index in range(port_count)]
+                      f"tcp dport {first_port + index} {verdict}" for index in range(port_count)]
     subprocess.run(["/usr/sbin/nft", "-f", "-"], input="\n".join(rules), text=True, check=True)
 
 
-def run_case():
+def run_case(verdict="drop"):
     with start_cluster(pair_count=2, settings=STALL_TOLERANT_SETTINGS) as cluster:
         cluster.run_dev("kill", "manager")
         prefix = ["setpriv", f"--regid={MANAGER_GROUP_ID}", "--clear-groups"]
@@ -45,7 +45,7 @@ def run_case():
             start_move_and_wait_for_commit(cluster, "pair1")
             handle.pwrite(b"1" * 512, 0)
             if not IS_CONTROL:
-                cut_manager_from_pair(cluster, 1)
+                cut_manager_from_pair(cluster, 1, verdict)
             result = cluster.run("move", "cancel", "data", "--accept-data-loss", "--timeout", "3s",
                                  expected_status=None)
             if result.returncode != 0:
@@ -61,4 +61,5 @@ def run_case():
                                  f"with 0, and the source's copy holds {data!r}")
 
 
-run_script(run_case)
+if __name__ == "__main__":
+    run_script(run_case)
