@@ -21,4 +21,4 @@ In `tests/reproducers/manager`: `unreachable_destination_serves_cancelled_move.p
 ## Cost and limits
 
 No node can tell a destroyed pair from a partitioned one. A pair that is removed while it runs behind a partition, or behind a firewall that rejects connections, still serves its hosts.
-`tests/reproducers/manager/rejected_destination_serves_cancelled_move.py` is expected to fail. The removed pair has no such test.
+`tests/reproducers/manager/rejected_destination_serves_cancelled_move.py` and `removed_destination_serves_cancelled_move.py` are expected to fail.

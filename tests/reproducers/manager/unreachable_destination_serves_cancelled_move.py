@@ -7,6 +7,7 @@ writing to the destination, and the source's copy lacks those writes.
 --control keeps the route, so the command is refused.
 """
 
+import contextlib
 import subprocess
 import tomllib
 
@@ -34,7 +35,7 @@ def cut_manager_from_pair(cluster, pair_index, verdict):
     subprocess.run(["/usr/sbin/nft", "-f", "-"], input="\n".join(rules), text=True, check=True)
 
 
-def run_case(verdict="drop"):
+def run_case(verdict="drop", cancel_context=contextlib.nullcontext):
     with start_cluster(pair_count=2, settings=STALL_TOLERANT_SETTINGS) as cluster:
         cluster.run_dev("kill", "manager")
         prefix = ["setpriv", f"--regid={MANAGER_GROUP_ID}", "--clear-groups"]
@@ -46,8 +47,9 @@ def run_case(verdict="drop"):
             handle.pwrite(b"1" * 512, 0)
             if not IS_CONTROL:
                 cut_manager_from_pair(cluster, 1, verdict)
-            result = cluster.run("move", "cancel", "data", "--accept-data-loss", "--timeout", "3s",
-                                 expected_status=None)
+            with cancel_context(cluster):
+                result = cluster.run("move", "cancel", "data", "--accept-data-loss", "--timeout",
+                                     "3s", expected_status=None)
             if result.returncode != 0:
                 return False, f"the command is refused: {result.stderr.strip()}"
             try:
