@@ -5,6 +5,7 @@ which fences the original's first address. After the upgrade the replacement wri
 After a takeover the original writes O from its second address, which the fence does not name.
 --control replaces the host after the upgrade.
 --early-return has the replacement write N before the upgrade, and never log in again.
+--partner-login connects the original to the partner while the replacement writes on the owner.
 --nvme uses NVMe/TCP, with one Host Identifier.
 """
 
@@ -18,8 +19,8 @@ from writer_support import StockHost, read_first_byte
 IS_EARLY = "--early-return" in sys.argv and not IS_CONTROL
 
 
-def write_and_log_out(host, number, character, is_upgraded):
-    paths = host.connect_two_networks(number, number)
+def write_and_log_out(host, number, character, is_upgraded, partner_number=None):
+    paths = host.connect_two_networks(number, partner_number or number)
     assert paths[0].write_sector(character) == "ok"
     if is_upgraded:
         host.wait_for_partner_path()
@@ -47,7 +48,9 @@ def run_case(stack, directory):
     cluster.wait_for_pools(takeover_possible=True)
     cluster.run("rolling-restart", "--ignore-host-paths")
     cluster.wait_for_pools(takeover_possible=True)
-    if not IS_EARLY:
+    if "--partner-login" in sys.argv and not IS_CONTROL:
+        write_and_log_out(host, 20, "N", is_upgraded=True, partner_number=10)
+    elif not IS_EARLY:
         write_and_log_out(host, 20, "N", is_upgraded=True)
     cluster.run("takeover", "pair0-a", "--ignore-host-paths")
     result = host.connect_two_networks(10, 10)[1].write_sector("O")
