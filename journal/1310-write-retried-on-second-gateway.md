@@ -23,3 +23,5 @@ for each volume would refuse a writer's other processes.
 
 **Cost.** Ten small file writes per second and volume. While a peer is delayed, each write is hashed and reported, in up to 64 MiB of
 `/dev/shm`. After 4,194,304 reports, the peer's delayed writes all fail.
+
+**Open.** `clients/retry_with_other_range_lands_late.py`, `clients/early_retry_on_second_gateway_lands_late.py`, `clients/retry_with_other_shm_lands_late.py` and `clients/retry_as_other_user_lands_late.py` show what is left, and are expected to fail.

@@ -19,3 +19,5 @@ commands than the queue holds, shows that the queue is in use. To refuse all dat
 
 **Left.** A write is refused at most twice in a row on one queue, so that concurrent equal writes cannot exhaust the host's retries.
 An original that arrives more than 4,096 writes after its retry is applied.
+
+**Open.** `nvme/very_late_write_of_abandoned_queue_applies.py` shows what is left, and is expected to fail.

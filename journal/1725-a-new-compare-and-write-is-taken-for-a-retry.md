@@ -16,3 +16,5 @@ heartbeats. An equal command waits up to 5 s for them. A host's orderly departur
 **Cost.** One record for each acknowledgement.
 
 **Left.** If the owner crashes before it has the proof, one new, equal command still gets the error.
+
+**Open.** `iscsi/compare_and_write_after_lost_connection_fails.py` shows what is left, and is expected to fail. It loses the connection instead of the owner.

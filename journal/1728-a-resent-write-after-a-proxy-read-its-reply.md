@@ -11,3 +11,5 @@ A proxy that serves all clients in one process, or runs outside the gateway's PI
 **Test.** `tests/reproducers/clients/drained_proxy_admits_resent_write.py`, also with `--no-restart`.
 
 **Cost.** After a proxied writer of a shared volume ends without `NBD_CMD_DISC`, that proxy's clients get `EPERM` until it restarts.
+
+**Open.** `clients/single_process_proxy_admits_resent_write.py` and `clients/proxy_outside_container_admits_resent_write.py` show what is left, and are expected to fail.

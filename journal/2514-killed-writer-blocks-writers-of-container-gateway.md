@@ -12,3 +12,5 @@ the next child of a forking proxy, which would resend the write.
 **Test.** `tests/reproducers/clients/killed_writer_blocks_writers_of_container_gateway.py`.
 
 **Cost.** One file descriptor for each outside client process.
+
+**Open.** `clients/unanswered_write_blocks_writers_of_container_gateway.py` shows what is left, and is expected to fail.

@@ -9,3 +9,5 @@ On a shared volume, its workers get EPERM. 6aebf492 caused it.
 count as read. A worker that also holds a network connection still counts as a proxy, because nothing shows that it relays nothing.
 
 **Test.** `tests/reproducers/clients/gateway_restart_refuses_forking_server.py`.
+
+**Open.** `clients/killed_network_worker_blocks_later_workers.py` shows what is left, and is expected to fail.

@@ -17,3 +17,6 @@ client of the boot that [attaches and detaches again](2922-a-resend-undid-a-deta
 
 **Cost.** Two processes that are both busy writing one volume at a crash must restart, as on two hosts. The first five writes after an
 idle second each overwrite `SOCKET.clients`.
+
+**Open.** `clients/resend_to_container_gateway_undoes_write.py` and `clients/crash_beside_local_writer_fails_busy_client.py` show what is left, and are expected to fail. A kernel device has no test. In a Linux guest, its resend undid the write of a second gateway
+in 8 of 10 runs, and the set-up failed in the other two.

@@ -15,3 +15,5 @@ the resend is treated as in [2625](2625-resend-after-early-reconnection.md).
 **Test.** `tests/reproducers/clients/idle_local_writer_fails_client_after_crash.py`, and `test_reconnecting_clients.py`.
 
 **Cost.** One hash table lookup for each write on both controllers, and an optional field in the query protocol.
+
+**Open.** `clients/idle_writer_on_earlier_pair_fails_busy_client.py` and `clients/takeover_beside_idle_writer_fails_busy_client.py` show what is left, and are expected to fail. A planned takeover or giveback alone did not show it, because the partner has the IDs too. The second script restarts the controllers.

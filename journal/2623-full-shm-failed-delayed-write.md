@@ -12,3 +12,5 @@ with `EIO`. 8a6f83a2 caused it.
 **Test.** `tests/reproducers/clients/full_shm_fails_delayed_write.py` and `admitted/full_shm_fails_writes_of_two_gateways.py`.
 
 **Cost.** 20 KiB of `/dev/shm` for each gateway and writable volume, instead of 4 KiB.
+
+**Open.** `clients/full_shm_fails_write_of_paused_gateway.py` shows what is left, and is expected to fail.

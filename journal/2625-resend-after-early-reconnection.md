@@ -11,3 +11,5 @@ the resend then gets `EPERM`. So does a write of another attached writer of the 
 a mark would fail a client that has long resumed. QEMU resends at once.
 
 **Test.** `tests/reproducers/clients/resend_after_early_reconnection_undoes_write.py`.
+
+**Open.** `clients/prompt_resend_undoes_write_of_second_gateway.py`, `clients/resend_after_second_crash_undoes_write.py` and `clients/resend_of_five_writes_undoes_write.py` show what is left, and are expected to fail.

@@ -15,3 +15,5 @@ TCP's delayed acknowledgement every 100 ms. A command that ends without a final 
 **Cost.** Up to 150 ms for a write that equals the host's previous one on another queue, if that was read and overwritten in between.
 
 **Left.** A host that ignores a completion which its kernel has acknowledged, and goes on using the association, sends exactly what a host with a new write does.
+
+**Open.** `nvme/retry_after_unread_completion_undoes_write.py` shows what is left, and is expected to fail.

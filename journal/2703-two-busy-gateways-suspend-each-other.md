@@ -10,4 +10,4 @@ write, and again after each resumption.
 **Why it is open.** The suspension keeps an original that is already in the network from landing after its retry. The peer could omit it only
 if it knew the delayed gateway's pending writes, which the files do not hold. No code was tried.
 
-**Test.** None.
+**Test.** `tests/reproducers/clients/second_gateway_slows_delayed_writer.py`, which is expected to fail. It compares only the throughput.

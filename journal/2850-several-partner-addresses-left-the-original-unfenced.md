@@ -12,3 +12,5 @@ If the most recent inherits the claim, the earlier ones become former paths, and
 
 **Cost.** A machine that returns to an earlier address while it is not connected to the owner counts as another boot, as with [any new address](2840-a-replacement-on-the-partner-was-not-fenced.md).
 A replacement that logs in only to the partner, while the original has a session on the owner, equals one machine that has changed its second address. The original's first address then still inherits the claim after a giveback.
+
+**Open.** `clients/replacement_only_on_partner_is_overwritten.py` shows what is left, and is expected to fail.

@@ -12,3 +12,5 @@ Refusing it would refuse the holder. Nor does the fence cover it if the holder i
 **Test.** `clients/earlier_boot_fence_admits_second_address.py`, also with `--nvme`, and `InitiatorClaimRulesTest`.
 
 **Cost.** While such a fence stands, a further new address that first writes through that controller gets Reservation Conflict, because it cannot be told from the fenced machine's. `volume unfence` admits it.
+
+**Open.** `clients/earlier_boot_fence_admits_early_return.py` and `clients/earlier_boot_fence_admits_partner_login.py` show what is left, and are expected to fail.

@@ -16,3 +16,5 @@ Checkpoints and moves keep the count, and the client's record stores it. A resen
 
 **Cost.** Two fields for each written volume. A writer that attaches and detaches without writing counts as one that wrote if a takeover, restart or move
 falls in the same interval.
+
+**Open.** `clients/resend_to_earlier_pair_undoes_write.py` shows what is left, and is expected to fail.
