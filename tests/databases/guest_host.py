@@ -40,7 +40,8 @@ class GuestProcess:
     def wait_until(self, shell_condition: str) -> None:
         """Fail with the process's output if it exits first."""
         self._guest.run(f"""until {shell_condition}; do
-            if [ -e {self._path}.status ]; then cat {self._path}.log; exit 1; fi
+            if [ -e {self._path}.status ] && ! {{ {shell_condition}; }}; then
+                cat {self._path}.log; exit 1; fi
             sleep 0.1; done""")
 
     def wait_for_output(self, text: str) -> None:
