@@ -31,3 +31,6 @@ writers. It was measured in the same way.
 
 The highest rate is a quarter lower. The share of each fix was not measured. The log's parity is the likeliest cause, because the
 owner reads every logged byte once more.
+
+Commit 5cbbf55c adds a checksum of each write's header. Its median was 269,000 writes/s (247,000 to 281,000) against 336,000 (329,000 to 343,000)
+for b565d36, a fifth lower, with a p99 of 1.8 to 2.1 ms against 1.6 ms.
