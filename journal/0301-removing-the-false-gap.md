@@ -2,7 +2,7 @@
 
 ## Problem
 
-[The fallback](0201-false-gap.md) names the journal that has every earlier commit, and a resync replaces
+[The fallback](0201-false-gap-after-a-restart.md) names the journal that has every earlier commit, and a resync replaces
 that journal's ID. If the new owner's journal was lost before its first commit, recovery demanded
 `--accept-data-loss` although nothing was missing.
 
