@@ -1,0 +1,77 @@
+# Known issue: shows in every run.
+"""A takeover must not refuse the host that holds the volume.
+
+Under b565d36, an iSCSI host with two storage networks is replaced, which fences the original.
+After the upgrade the volume moves to pair1-a.
+A third machine with new addresses then takes the volume by writing through pair1-a, which is killed
+before that machine has logged in to pair1-b. Its write through pair1-b gets Reservation Conflict.
+--control leaves out the original, so b565d36 sets no fence.
+--nvme uses NVMe/TCP, with one Host Identifier.
+"""
+
+import shutil
+import sys
+import time
+
+from client_support import BINARY, IS_CONTROL, Cluster, run_scenario, wait_until
+from harness.releases import THIRD_RELEASE, build_release
+from writer_support import PATH_CONFIRMATION_SECONDS, StockHost
+
+
+def write_and_log_out(host, number, character, is_upgraded):
+    paths = host.connect_two_networks(number, number)
+    assert paths[0].write_sector(character) == "ok"
+    if is_upgraded:
+        host.wait_for_partner_path()
+    for path in paths:
+        path.disconnect()
+
+
+def has_two_live_paths(cluster, pool):
+    return any([path["state"] for path in host["paths"]] == ["live", "live"]
+               for host in cluster.run_json("host", "paths")["hosts"] if host["pool"] == pool)
+
+
+def run_case(stack, directory):
+    program_path = directory / "pairstore"
+    shutil.copy(build_release(THIRD_RELEASE) / "pairstore", program_path)
+    cluster = stack.enter_context(Cluster(directory / "cluster", binary=program_path))
+    cluster.start("--pairs", "2", pool_size="128M", journal_size="16M",
+                  settings={"journal.sync": "true"})
+    cluster.wait_for_pools(takeover_possible=True)
+    cluster.create_volume("records", controller="pair0-a")
+    host = StockHost(cluster, "nvme" if "--nvme" in sys.argv else "iscsi", "db1", "records")
+    for number in (20,) if IS_CONTROL else (10, 20):
+        write_and_log_out(host, number, "1", is_upgraded=False)
+
+    program_path.unlink()
+    shutil.copy(BINARY, program_path)
+    cluster.run_dev("kill", "manager")
+    cluster.run_dev("start", "manager")
+    cluster.create_volume("other", controller="pair0-a")
+    cluster.wait_for_pools(takeover_possible=True)
+    cluster.run("rolling-restart", "--ignore-host-paths")
+    cluster.wait_for_pools(takeover_possible=True)
+    write_and_log_out(host, 20, "N", is_upgraded=True)
+    owner = "pair1-a"
+    # The move is refused until the pool has seen that the host is disconnected.
+    wait_until(lambda: cluster.run("volume", "move", "records", "--to", owner,
+                                   expected_status=None).returncode == 0, "the volume moves", 90)
+    host.locate_volume()
+    # With both paths recorded, the second machine's own fence covers only its addresses.
+    paths = host.connect_two_networks(20, 20)
+    assert paths[0].write_sector("N") == "ok"
+    wait_until(lambda: has_two_live_paths(cluster, f"{owner}-pool0"), "both paths are live")
+    time.sleep(PATH_CONFIRMATION_SECONDS)
+    for path in paths:
+        path.disconnect()
+
+    path = host.connect_path(0, "127.0.1.30")
+    assert path.write_sector("R") == "ok"
+    cluster.wait_for_pools(takeover_possible=True)
+    cluster.run_dev("kill", owner)
+    result = host.connect_path(1, "127.0.2.30").write_sector("S")
+    return result != "ok", f"the holder's write after the takeover got {result!r}"
+
+
+run_scenario(run_case)
