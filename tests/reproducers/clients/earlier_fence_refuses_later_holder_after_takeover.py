@@ -1,4 +1,5 @@
 # Known issue: shows in every run.
+# Extended: it takes about a minute.
 """A takeover must not refuse the host that holds the volume.
 
 Under b565d36, an iSCSI host with two storage networks is replaced, which fences the original.
