@@ -8,6 +8,9 @@ request with the same key, and the volume is restored again, without `force`. No
 """
 
 import json
+import os
+import random
+import signal
 import time
 
 from control_plane_support import IS_CONTROL, list_pair_nodes, run_script, start_cluster
@@ -16,6 +19,7 @@ from harness.api import ApiClient, send_http_request
 from harness.gateway import Gateway
 
 BLOCK_SIZE = 4096
+RECONCILER_INTERVAL_SECONDS = 2
 
 
 def exchange_block(cluster, character):
@@ -47,8 +51,11 @@ def run_case():
         exchange_block(cluster, b"X")
         cluster.wait_for_pools(journal_used_bytes=0)
         shelves = list_pair_nodes("pair0")[4:6]
-        if not IS_CONTROL:
-            cluster.run_dev("pause", *shelves)
+        # The set-up fails if periodic work of the manager or the pool starts between the stall and
+        # the request. Keep that interval short, and independent of the time since their start.
+        time.sleep(random.uniform(0, RECONCILER_INTERVAL_SECONDS))
+        for shelf in [] if IS_CONTROL else shelves:
+            os.kill(cluster.get_process_id(shelf), signal.SIGSTOP)
         first_status = request_restore(api)
         cluster.run_dev("resume", *shelves)
         time.sleep(6)
