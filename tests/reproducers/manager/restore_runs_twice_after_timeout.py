@@ -58,6 +58,7 @@ def run_case():
             os.kill(cluster.get_process_id(shelf), signal.SIGSTOP)
         first_status = request_restore(api)
         cluster.run_dev("resume", *shelves)
+        assert IS_CONTROL or first_status == 504, f"the first request got {first_status}"
         time.sleep(6)
         assert exchange_block(cluster, b"N") == b"S", "the first request was not applied"
         second_status = request_restore(api)
