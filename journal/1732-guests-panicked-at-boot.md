@@ -12,4 +12,5 @@ on an overloaded machine. Booting with `maxcpus=1` was not enough, because modul
 **Test.** A guest toggles `kernel.sched_schedstats` for 40 s, while its other CPU switches between two processes. 4 of 4 guests
 panicked in QEMU 7.2, 0 of 4 in QEMU 7.2 with one thread, and 0 of 4 in QEMU 10.
 
-**Cost.** A guest uses one core. The first guest downloads QEMU, which takes 167 MiB below `build`.
+**Cost.** A guest uses one core. The extended test that runs a whole cluster in its guest then timed out in `pool create`, so it keeps several threads.
+The first guest downloads QEMU, which takes 167 MiB below `build`.

@@ -35,6 +35,7 @@ class Guest:
         kernel_package: str = LINUX_6_1,
         shared_directories: Sequence[Path] = (),
         qemu_arguments: Sequence[str] = (),
+        thread_mode: str = "single",
     ) -> None:
         kernel = GuestKernel(kernel_package)
         output_directory.mkdir(parents=True, exist_ok=True)
@@ -50,7 +51,7 @@ class Guest:
         # With a thread for each CPU, QEMU can keep a stale translation of the int3 that the kernel
         # inserts while it patches its code, and the guest panics.
         command = [
-            *command_prefix, *make_qemu_command(), "-accel", "tcg,thread=single",
+            *command_prefix, *make_qemu_command(), "-accel", f"tcg,thread={thread_mode}",
             "-cpu", "Westmere",
             "-smp", "2", "-m", "1G", "-nodefaults", "-display", "none", "-no-reboot",
             "-kernel", str(kernel.image_path), "-initrd", str(initramfs_path),

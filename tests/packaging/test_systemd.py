@@ -71,10 +71,11 @@ class SystemdMachine:
 
 @pytest.fixture
 def machine(tmp_path):
+    """One emulation thread is too slow for all nodes of a cluster."""
     with (
         contextlib.closing(Namespace()) as namespace,
         Guest(tmp_path, namespace.command_prefix, LINUX_6_12, [BUILD_DIRECTORY],
-              ["-m", "3G", "-smp", "4"]) as guest,
+              ["-m", "3G", "-smp", "4"], thread_mode="multi") as guest,
     ):
         yield SystemdMachine(guest)
 
