@@ -16,6 +16,8 @@ def test_service_restores_sessions_and_follows_a_silent_controller(unstarted_clu
     ):
         guest = host.guest
         host.create_volume("data")
+        # multipathd starts in the background, and must have read the file before it is moved.
+        guest.run("until multipathd show config | grep -q PAIRSTOR; do sleep 0.2; done")
         guest.run("mv /etc/multipath/conf.d/pairstore.conf /run")
         assert "pairstore.conf is missing" in host.run_connect("--once", expected_status=1)
         guest.run("mv /run/pairstore.conf /etc/multipath/conf.d")
